@@ -79,6 +79,7 @@ All the decisions follow by subject.
 - [Results in their readable form](readable-results.md), since serde's copy asks for no other.
 - [A task that crashes its process](poison-tasks.md): the dying worker names it in a last commit.
 - [A bad machine or a bad task](standing.md): tries that span places and time, and a standing for each worker and type.
+- [Pools](pools.md) are part of a task's kind, and tasks by name are JSON.
 - [Going on without a task](parking.md): parked at its job's home, or replaced in one last run.
 - [Checkpoints](checkpoints.md): a task finishes inside a cut, and leaves its run and its history to the one that it names.
 - [New code for a running job](new-code.md): it is stored and told as a bound, and no waiting task is rewritten.
@@ -103,7 +104,8 @@ All the decisions follow by subject.
 - [Threads and a worker's state](threads.md): why no thread owns it, runs that start ahead, and three needless wake-ups.
 - [One scheduler](scheduler.md), outside the safety code, and why 4,000 slots stood idle.
 - [The customer's slice](slice.md) with tables of their real size, and what still holds it back.
-- [The slice on 118 and 1,000 machines](slice-on-a-fleet.md): where its chains' time goes, and seven attempts. [Earlier fleets](earlier-fleets.md).
+- [The slice on 118, 800 and 1,000 machines](slice-on-a-fleet.md): where its chains' time goes, and seven attempts. [Earlier fleets](earlier-fleets.md).
+- [Hand-overs on starved machines](starved-hand-overs.md): where their time goes, and how far they are from the floor.
 - [Pacing commits](pacing.md), and how large a bank should be.
 - [Stealing against pushing](stealing-and-locality.md), and running tasks where their tables are.
 - [A fair share, and priorities](fair-share.md), on a cluster where no worker is ever idle.
@@ -136,6 +138,9 @@ All the decisions follow by subject.
 - [Numbered lines](numbered-lines.md): why each of a prover's lines names its task, after five tries to do without.
 - [Cube-and-conquer](cube-and-conquer.md): what the SAT example splits on.
 - [Workers from Slurm](slurm.md): where tables live when every worker leaves.
+- [What a job cost](cost.md): a meter on each worker, and unfinished tasks by a census and not by a sum.
+- [From a web service](web-services.md): asyncio without threads, `allback get`, and jobs that end with their clients.
+- [Reading `/proc`](reading-proc.md): where a library's strictness would harm.
 - [Roles and revocation](roles.md): where each is enforced, and whom a bank believes when it is told that it has forgotten.
 - [Ready to publish](publishing.md): a manylinux wheel without a container.
 - [A Python job's state](python-state.md): compare each variable with a clean import, and send or poison the rest.
@@ -145,6 +150,7 @@ All the decisions follow by subject.
 - [Two paths of a file](two-paths-of-a-file.md): the client's and the copy's are equal in a job.
 - [One path for a copy](one-path-for-a-copy.md): a shipped Python program lies in the same folder on every machine.
 - [Placeholders](placeholders.md): the kernel tells whether a task has used a file that stayed behind.
+- [Why some looks at a placeholder stay silent](silent-looks.md): six stand-ins and seccomp.
 - [Shipping a program](shipping.md): a table that each task refers to, and a version that follows the source.
 - [Output](output.md): why a leader keeps it in memory, and time that is sampled.
 - [The status page](status-page.md), and how it costs the banks next to nothing.
@@ -154,6 +160,7 @@ All the decisions follow by subject.
 - [A model of credit](credit-model.md), with commits and fencing, on every schedule.
 - [The black-box check](black-box-check.md): the promises from outside, and where the check itself was wrong.
 - [Past runs of that check](past-checks.md), with every failure.
+- [The promises on separate machines](power-loss-on-machines.md): six power losses, and a silence that was read as a no.
 - [Tests that were made less strict](weakened-tests.md): which are restored, and why the others are not.
 - [Past runs of the simulator](past-simulations.md), and the planted bugs that only stories catch.
 - [Documents that disagreed](documents-that-disagreed.md): which side was right, and the promises that had gone unsaid.
@@ -166,6 +173,7 @@ All the decisions follow by subject.
 - [The baseline](baseline.md): the first version that ran every workload, and its figures.
 - [What the fixes cost](cost-of-fixes.md), against the last version without them.
 - [Rates since fac8da89](rates.md): the main job's shape held, and lines of hops got far slower.
+- [What a lone job pays for the service's features](price-of-a-service.md): empty tasks lost 5 to 13%, about half of it to longer table ids.
 
 ## Bugs
 

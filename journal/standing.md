@@ -102,3 +102,8 @@ The simulator's `--weather` and its stories found the first four.
 - In an outage every waiting task is tried, up to once in 2 s, as fast as the banks can go.
 - A slow worker is compared only with those of its own bank, and only after a slow run in each slot and more. One that hangs is found only through time limits.
 - An outage in which tasks crash, and do not merely err, is outlasted for 8 s at most.
+
+## A trial needs only a rough mean
+
+Once late runs counted only against a known usual time, a worker that was proven slow got eight tasks of the next job's line in one trial of 14 s. Its bank needed most of that time to see 32 of the line's runs.
+Now they count after 8 runs. From then on a run that ends in time also speaks for its worker, so the two still count in the same places. A run that ends speaks against its worker only after 32, as before.

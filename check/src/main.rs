@@ -70,6 +70,13 @@ enum Part {
     Client(load::client::Options),
     /// Connects while a bank is down, and runs a few jobs
     Newcomer(allback::ClientOptions),
+    /// Runs one job that takes so long, and that is to end with this process
+    Runner {
+        job: u64,
+        ms: u64,
+        #[command(flatten)]
+        options: allback::ClientOptions,
+    },
     /// Follows the banks' events and status
     Watcher(allback::ClientOptions),
     /// Follows the files and memory of this machine's workers
@@ -144,6 +151,7 @@ impl Part {
             }
             Part::Client(options) => load::client::run(options, record),
             Part::Newcomer(options) => load::homes::newcomer(options),
+            Part::Runner { job, ms, options } => load::service::runner(options, job, ms),
             Part::Watcher(options) => watcher::run(options),
             Part::Census { workers } => census::run(&workers),
             Part::Intruder(options) => intruder::run(&options),

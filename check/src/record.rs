@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::hash::{BuildHasher, RandomState};
 use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
@@ -151,6 +152,13 @@ pub enum Entry {
         journey: u64,
         since: Time,
         saved: Option<Footprint>,
+    },
+
+    /// A run of a service's job has begun, still runs, or is about to end.
+    Works(Stint),
+    /// This worker was started with `--pool`.
+    Pools {
+        pools: Vec<String>,
     },
 
     /// One table was put with a reference to another.
@@ -308,6 +316,14 @@ pub enum Entry {
     Footprints {
         journey: u64,
         all: Vec<Footprint>,
+    },
+    Billed(Bill),
+    /// A job that had to fail between `earliest` and `due` has ended. Each fault gives it `grace` anew.
+    Expired {
+        job: u64,
+        earliest: Time,
+        due: Time,
+        grace: Time,
     },
     /// The cluster denies something that it had confirmed.
     Missing {
@@ -600,6 +616,26 @@ pub struct Offer {
     pub cost: u32,
 }
 
+/// A run of a service's job, and what its task asked for.
+#[derive(Serialize, Deserialize, Clone, Debug)]
+pub struct Stint {
+    pub run: RunNumber,
+    pub job: u64,
+    pub worker: String,
+    pub since: Time,
+    pub slots: u32,
+    pub pool: Option<String>,
+}
+
+/// What the status of such a job said.
+#[derive(Serialize, Deserialize, Clone, Debug)]
+pub struct Bill {
+    pub job: u64,
+    pub cost: Time,
+    pub unfinished: u64,
+    pub verdict: Option<allback::Verdict>,
+}
+
 /// A bank's event.
 #[derive(Serialize, Deserialize, Clone, Debug, PartialEq)]
 pub enum Event {
@@ -689,6 +725,12 @@ pub fn write(entry: Entry) {
         eprintln!("cannot write the record: {error}");
         std::process::abort();
     }
+}
+
+/// 48 bits that no other process draws. `fastrand` is seeded by the clock, so two workers whose threads
+/// start in the same tick would give their runs the same numbers, and the judge would confuse those.
+pub fn unique_number() -> u64 {
+    RandomState::new().hash_one(()) >> 16
 }
 
 /// The time now.

@@ -1,4 +1,4 @@
-# Only its client knows that a job belongs to a `run`. One that is interrupted while no bank answers exits, and the job runs on.
+# A `run` that is interrupted while no bank answers exits, and its job runs on until the bank has missed that client for 5 minutes.
 dir=$(mktemp -d) && cd "$dir" || exit 2
 trap 'rm -rf "$dir"' EXIT
 cat >main.py <<'END'

@@ -20,6 +20,7 @@ effect exactly once all the same. What it does to `cx.kept` or to the outside wo
 from . import _results  # noqa: F401
 from ._client import Best, Client, Job, JobStatus, Lemma, Nested, Outcome
 from ._context import Context
+from ._foreign import json_task, prover_task
 from ._local import LocalCluster
 from ._native import PendingTable, TableRef
 from ._program import Program, setup
@@ -67,6 +68,8 @@ __all__ = [
     "Task",
     "UncountedReference",
     "Unreachable",
+    "json_task",
+    "prover_task",
     "setup",
     "task",
 ]

@@ -10,8 +10,8 @@ import signal
 import threading
 import time
 import warnings
-from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections import Counter, deque
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
@@ -20,6 +20,7 @@ from functools import partial
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self, TypeVar, overload
 
 from . import _modules, _native, _pickling, _program, _shipping, _unshipped
+from ._foreign import ANY_SHAPE, Foreign
 from ._hashes import KeptHashes
 from ._native import TableRef
 from ._tables import Tables
@@ -47,8 +48,6 @@ _runs: dict[tuple[int, Client, int], _Run] = {}
 ENDING = signal.SIGTERM, signal.SIGHUP
 # How often a wait looks whether its job has a task that no worker can run.
 LOOK_EVERY = 5.0
-# That of a first task in JSON, which a worker has for each of its types.
-ANY_SHAPE = "\0JSON"
 # Before a pickle, this tells a worker's process that the client hashes texts in another way.
 OTHER_HASHES = b"\x80\x02"
 
@@ -88,7 +87,11 @@ class Client(Tables):
         self._choose(ship, data)
 
     def run(self, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> Outcome:
-        """Runs a job to its end, and deletes it. Ctrl-C cancels it, as do SIGTERM and any exception."""
+        """Runs a job to its end, and deletes it. Ctrl-C cancels it, as do SIGTERM and any exception.
+
+        If this program dies without a word, the job fails after ALLBACK_RUN_PATIENCE, by default
+        5 minutes, or after a fifth of its life if that is longer.
+        """
         with _abandoning_at_signals():
             return self._run(task, args, kwargs)
 
@@ -103,7 +106,7 @@ class Client(Tables):
             nonlocal run
             submission: Future[Job] = Future()
             run = _runs[key] = _Run(self, name, submission)
-            _settle(submission, lambda: self._submit(name, first, number))
+            _settle(submission, lambda: self._submit(name, first, number, is_run=True))
             return submission.result()
 
         try:
@@ -136,7 +139,7 @@ class Client(Tables):
                     raise
                 # The fence came only after the deletion.
                 return outcome
-            outcome = Outcome(results, status.counters, status.tasks, best)
+            outcome = Outcome(results, status.counters, status.tasks, best, status.slot_seconds)
             if takings == self._native.takings():
                 job.delete()
                 return outcome
@@ -165,6 +168,32 @@ class Client(Tables):
         """
         submit = partial(self._submit, name, parks=_take_on_failure(task, kwargs))
         return self._start(submit, task, args, kwargs)
+
+    @overload
+    async def submit_async(
+        self, name: str, task: Task[P], /, *args: P.args, **kwargs: P.kwargs
+    ) -> Job: ...
+    @overload
+    async def submit_async(
+        self, name: str, task: Task[...], /, *args: Any, on_failure: OnFailure, **kwargs: Any
+    ) -> Job: ...
+    async def submit_async(self, name: str, task: Task[...], /, *args: Any, **kwargs: Any) -> Job:
+        """`submit` for asyncio. Another thread reads the arguments and your variables meanwhile.
+
+        If it is cancelled, the job may have started all the same. A repeat then gives that job.
+        """
+        from . import _asyncio
+
+        parks, number = _take_on_failure(task, kwargs), int.from_bytes(os.urandom(8))
+        gather = partial(self._call, task, args, kwargs, may_repeat=True)
+        while True:
+            first = await _asyncio.on_a_thread(gather)
+            prepare = partial(_native.Pending.submit, self._native, name, first, parks, number)
+            try:
+                return Job(self, await _asyncio.outcome(await _asyncio.on_a_thread(prepare)), name)
+            except Fenced:
+                if not _can_be_put_anew(first, args, kwargs):
+                    raise
 
     # Gains: finished goals can be read after the job (not measured). Off in `submit`, since they
     # stay on their bank's disks: 4.2 GB for 100 million. Use it if you will read them. See
@@ -266,8 +295,7 @@ class Client(Tables):
             try:
                 return submit(first, number)
             except Fenced:
-                # A fence has voided its tables. A program can be put anew, but the caller's cannot.
-                if not first[2] or _pickling.dumps((args, kwargs))[1]:
+                if not _can_be_put_anew(first, args, kwargs):
                     raise
 
     def _submit(
@@ -278,8 +306,10 @@ class Client(Tables):
         *,
         keeps_lemmas: bool = False,
         parks: bool = False,
+        is_run: bool = False,
     ) -> Job:
-        return Job(self, self._native.submit(name, first, keeps_lemmas, parks, number), name)
+        manner = keeps_lemmas, parks, is_run
+        return Job(self, self._native.submit(name, first, manner, number), name)
 
     def _call(
         self,
@@ -292,6 +322,8 @@ class Client(Tables):
     ) -> Call:
         if isinstance(task, _program.FirstTask):
             return self._call_in_program(task, args, kwargs)
+        if isinstance(task, Foreign):
+            return task._encode(args, kwargs, b"")
         task, named = checked(task)._newest(), list[object]()
         _program.refuse_setup(task)
         hashes = self._hashes()
@@ -313,19 +345,16 @@ class Client(Tables):
                 task, None if is_for_a_running_job else given, folder, self._data, may_repeat
             )
             type, tables = self._native.ship(*program, task._shipped_type(), list(tables))
-            return type, arguments, tables, task._priority, task._key, task._slots
+            return type, arguments, tables, task._options
         type = task._type_now()
         if task._is_defined:
             arguments += _unshipped.prove(task, named)
-            if (
-                not task.version
-                and self._can_run((task.name, ANY_SHAPE))
-                and not self._can_run(type)
-            ):
+            other, own = ((it, b"", (), task._options) for it in [(task.name, ANY_SHAPE), type])
+            if not task.version and self._native.can_run_only(other, own):
                 raise AllbackError(
                     f"each worker has other code for {task.name}. {_unshipped.RESTART}"
                 )
-        return type, arguments, tables, task._priority, task._key, task._slots
+        return type, arguments, tables, task._options
 
     def _call_in_program(
         self, task: _program.FirstTask, args: tuple[Any, ...], kwargs: dict[str, Any]
@@ -336,7 +365,7 @@ class Client(Tables):
         program = task.program._gather(self._data)
         digest, kind = bytes.fromhex(program.digest(False)), (task.name, _program.ANY_SHAPE)
         type, tables = self._native.ship(program, digest, kind, list(tables))
-        return type, OTHER_HASHES + arguments, tables, task._priority, task._key, task._slots
+        return type, OTHER_HASHES + arguments, tables, task._options
 
     def _with_program(self, first: Task[...] | None, use: Callable[[TableRef | None], T]) -> T:
         """Ships the program of a `first` task anew, if there is one, and has its table used."""
@@ -351,9 +380,6 @@ class Client(Tables):
             table = self._call(first, (), {}, is_for_a_running_job=True)[2][-1]
             with suppress(Fenced):
                 return use(table)
-
-    def _can_run(self, type: tuple[str, str]) -> bool:
-        return self._native.can_run((type, b"", (), 0, None, 1))
 
     def _hashes(self) -> KeptHashes:
         is_fixed = os.environ.get("PYTHONHASHSEED", "random") != "random"
@@ -370,6 +396,11 @@ class Client(Tables):
         # Here, since Python may end a daemon thread wherever that runs Python's code.
         folder = None if credentials is None else os.fspath(credentials)
         self._native: _native.Client = _native.Client(join.split(","), folder, patience)
+
+
+def _can_be_put_anew(first: Call, args: tuple[Any, ...], kwargs: dict[str, Any]) -> bool:
+    """A fence has voided a first task's tables. A program can be put anew, but the caller's cannot."""
+    return bool(first[2]) and not _pickling.dumps((args, kwargs))[1]
 
 
 def _take_on_failure(task: Task[...], kwargs: dict[str, Any]) -> bool:
@@ -409,7 +440,19 @@ class Job:
         limit = None if timeout is None else timedelta(seconds=max(timeout, 0))
         with self._telling_of_unmatched_tasks():
             text, is_stalled = self._client.wait(self._job, limit)
-        status = JobStatus._of(json.loads(text))
+        return self._judge(JobStatus._of(json.loads(text)), is_stalled, check)
+
+    async def wait_async(self, timeout: float | None = None, *, check: bool = True) -> JobStatus:
+        """`wait` for asyncio. Cancelling it ends only the wait, and not the job."""
+        from . import _asyncio
+
+        try:
+            status, is_stalled = await _asyncio.verdict(self._client, self._job, timeout), False
+        except _asyncio.Stalled as stalled:
+            status, is_stalled = stalled.status, True
+        return self._judge(JobStatus._of(status), is_stalled, check)
+
+    def _judge(self, status: JobStatus, is_stalled: bool, check: bool) -> JobStatus:
         if check and is_stalled:
             raise _stall(status)
         if status.verdict is None and not is_stalled:
@@ -425,6 +468,10 @@ class Job:
     def results(self, *, check: bool = True) -> Iterator[Any]:
         """Its results from the first on, as they arrive. They end as `wait` does."""
         return _Results(self, check)
+
+    def results_async(self, *, check: bool = True) -> AsyncIterator[Any]:
+        """`results` for `async for`. A wait for the next that is cancelled loses none."""
+        return _AsyncResults(self, check)
 
     def best(self, name: str) -> Best | None:
         """The best that its tasks have offered under `name`. It is final once there is a verdict."""
@@ -476,6 +523,10 @@ class Job:
     def __repr__(self) -> str:
         return f"<job {self.name}>"
 
+    def _check_hashes(self, result: object) -> None:
+        if not self._owner._ship:
+            _pickling.dumps_noting(result, self._owner._hashes().check)
+
     @contextmanager
     def _telling_of_unmatched_tasks(self) -> Iterator[None]:
         ended = threading.Event()
@@ -514,9 +565,7 @@ class _Results(Iterator[Any]):
             with self._lock:
                 if not self._held:
                     self._read_next()
-                if not self._job._owner._ship:
-                    check = self._job._owner._hashes().check
-                    _pickling.dumps_noting(self._held[0], check)
+                self._job._check_hashes(self._held[0])
                 taken, self._held[:1] = self._held[:1], []
             return taken[0]
         except BaseException:
@@ -546,6 +595,48 @@ class _Results(Iterator[Any]):
             ):
                 raise _stall(status) if self._check else StopIteration
             look_at = time.monotonic() + 1
+
+
+class _AsyncResults(AsyncIterator[Any]):
+    """No generator, which a cancellation would end, so that half of the results would pass for all."""
+
+    def __init__(self, job: Job, check: bool) -> None:
+        self._job, self._check, self._count = job, check, 0
+        self._page: deque[_native.Unread] = deque()
+        self._is_awaited = False
+
+    async def __anext__(self) -> Any:
+        if self._is_awaited:
+            raise RuntimeError("another coroutine is waiting for the next of these results")
+        self._is_awaited = True
+        try:
+            return await self._next()
+        finally:
+            self._is_awaited = False
+
+    async def _next(self) -> Any:
+        from . import _asyncio
+
+        client, job = self._job._client, self._job._job
+        if not self._page:
+            page = _native.Pending.results(client, job, self._count)
+            try:
+                self._page.extend(await _asyncio.unless_stalled(page, client, job, self._count))
+            except _asyncio.Stalled as stalled:
+                end = _stall(JobStatus._of(stalled.status)) if self._check else StopAsyncIteration()
+                raise end from None
+        if not self._page:
+            await self._job.wait_async(check=self._check)
+            raise StopAsyncIteration
+        # A page may have a hundred thousand.
+        if self._count % 64 == 63:
+            await _asyncio.let_others_run()
+        unread = self._page[0]
+        result = await _asyncio.on_a_thread(unread.read) if unread.has_tables() else unread.read()
+        self._job._check_hashes(result)
+        self._page.popleft()
+        self._count += 1
+        return result
 
 
 def _stall(status: JobStatus) -> JobStalled:
@@ -579,6 +670,10 @@ class JobStatus:
     """Up to 100 of them, each with its arguments and its last error."""
     place: str | None = None
     """Where it was suspended to."""
+    slot_seconds: float = 0.0
+    """What it has cost: the time of each run, times its slots, whether or not the run counted."""
+    unfinished: int = 0
+    """The tasks that run or wait, as of about a second ago. It is 0 only once there is a verdict."""
 
     @staticmethod
     def _of(status: dict[str, Any]) -> JobStatus:
@@ -596,7 +691,18 @@ class JobStatus:
             status["parked"]["tasks"],
             status["parked"]["reasons"],
         )
-        return JobStatus(status["name"], verdict, reason, counters, *counts, bounds, *rest, place)
+        return JobStatus(
+            status["name"],
+            verdict,
+            reason,
+            counters,
+            *counts,
+            bounds,
+            *rest,
+            place=place,
+            slot_seconds=status["slot_seconds"],
+            unfinished=status["unfinished"],
+        )
 
 
 class Lemma(NamedTuple):
@@ -628,6 +734,7 @@ class Outcome:
     counters: Counter[str]
     tasks: int
     best: dict[str, Best] = field(default_factory=dict)
+    slot_seconds: float = field(default=0.0, compare=False)
 
 
 def _settle(future: Future[T], work: Callable[[], T]) -> None:

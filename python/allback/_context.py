@@ -74,8 +74,7 @@ class Context(Tables):
                 pass
             else:
                 if arguments.find(_sympy.MARK) < 0:
-                    spawn = self._native.spawn_plain
-                    return spawn(task._type, arguments, task._priority, task._key, task._slots)
+                    return self._native.spawn_plain(task._type, arguments, task._options)
         self._spawn((call(task, args, kwargs, self._proof), None, None))
 
     def spawn_once(self, tag: GoalKey, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> None:

@@ -11,7 +11,7 @@ import sys
 import tempfile
 import time
 import weakref
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -43,6 +43,7 @@ class LocalCluster(Client):
         workers: int | None = None,
         *,
         slots: int = 1,
+        pools: Mapping[str, int] | None = None,
         memory_budget: int | str | None = None,
         dir: StrPath | None = None,
         modules: Sequence[str] | None = None,
@@ -53,15 +54,16 @@ class LocalCluster(Client):
         `workers` are processes, by default one for each core. Each runs `slots` tasks at once, and holds
         `memory_budget` bytes of tables. With `dir`, jobs and pins outlast the cluster, and the next one
         resumes them. `ship` and `data` are as for a `Client`. For jobs that are not shipped, the workers
-        import `modules`, given by name or path.
+        import `modules`, given by name or path. `pools` adds so many more workers for each pool.
         """
         check_not_loading()
         if not (ship or modules):
             raise ValueError("with ship=False, name the `modules` that have the tasks")
         self._choose(ship, data)
         worker = [str(COMMAND), "worker", *(f"--python={it}" for it in modules or ())]
-        flags = [f"--workers={workers or len(os.sched_getaffinity(0))}", f"--slots={slots}"]
-        flags += ["--allow-programs"]
+        pooled = [f"--pools={name}" for name, count in (pools or {}).items() for _ in range(count)]
+        workers = (workers or len(os.sched_getaffinity(0))) + len(pooled)
+        flags = [f"--workers={workers}", f"--slots={slots}", "--allow-programs", *pooled]
         flags += [f"--memory-budget={memory_budget}"] if memory_budget else []
         with ExitStack() as cleanup:
             if dir is None:

@@ -32,8 +32,11 @@ if TYPE_CHECKING:
 
 P = ParamSpec("P")
 
-# A task's name and shape, its arguments, the tables in them, its priority, its key and its slots.
-Call = tuple[tuple[str, str], bytes, Sequence[TableRef], float, int | None, int]
+# A task's priority, key, slots and pool.
+Options = tuple[float, int | None, int, str | None]
+NO_OPTIONS: Options = 0, None, 1, None
+# A task's name and shape, its arguments, the tables in them, and its options.
+Call = tuple[tuple[str, str], bytes, Sequence[TableRef], Options]
 # A call. The continuation of a scope has the members of that, and a goal its role, if any, and key.
 Child = tuple[Call, "list[Child] | None", tuple[str | None, bytes] | None]
 GoalKey = bytes | str | int | tuple["GoalKey", ...]
@@ -131,9 +134,7 @@ class Task(Generic[P]):
         self.function = function
         self.name = name
         self.version = version
-        self._priority: float = 0
-        self._key: int | None = None
-        self._slots = 1
+        self._options = NO_OPTIONS
         self._is_defined = False
         self._module = function.__module__
 
@@ -143,20 +144,28 @@ class Task(Generic[P]):
         priority: float | None = None,
         key: int | str | bytes | EllipsisType | None = ...,
         slots: int | None = None,
+        pool: str | EllipsisType | None = ...,
     ) -> Task[P]:
         """The same task, to be spawned with these options. Those that you leave out stay as they are.
 
         Among a job's tasks that wait in one place, a higher `priority` runs first. Tasks with equal
         keys go to the same worker, unless that one is gone or swamped. A task that keeps several
-        cores busy should take as many `slots`.
+        cores busy should take as many `slots`. With a `pool`, it runs only on workers
+        that were started with that `--pool`.
         """
+        old = self._options
+        return self._with(
+            (
+                old[0] if priority is None else priority,
+                old[1] if key is ... else None if key is None else _number(key),
+                old[2] if slots is None else slots,
+                old[3] if pool is ... else pool,
+            )
+        )
+
+    def _with(self, options: Options) -> Task[P]:
         other = copy.copy(self)
-        if priority is not None:
-            other._priority = priority
-        if key is not ...:
-            other._key = None if key is None else _number(key)
-        if slots is not None:
-            other._slots = slots
+        other._options = options
         return other
 
     def _replaces(self, old: Task[...]) -> bool:
@@ -183,7 +192,7 @@ class Task(Generic[P]):
             raise AllbackError(
                 f"another task called {self.name} has been made since this one: use task(name=...)"
             )
-        return newest.options(priority=self._priority, key=self._key, slots=self._slots)
+        return newest._with(self._options)
 
     def _redefines(self, old: Task[...]) -> bool:
         """In a notebook: whether a new `def` has put it in the place of `old`.
@@ -206,8 +215,11 @@ class Task(Generic[P]):
         return other
 
     def __reduce__(self) -> tuple[Any, ...]:
-        origin = [self._origin] if self._origin else []
-        return _find, (self.name, self._priority, self._key, self._slots, *origin)
+        # Stored programs have digests of this, so what has been added since is left out unless it is used.
+        later = [self._origin, *self._options[3:]]
+        while later and not later[-1]:
+            later.pop()
+        return _find, (self.name, *self._options[:3], *later)
 
     def __repr__(self) -> str:
         return f"<task {self.name}>"
@@ -227,6 +239,10 @@ class Task(Generic[P]):
                 f"the task {self.name} is defined too late: put it at a module's top"
             )
         return MODULE_MARK + f"{self._type[1]}:{self._module}".encode() + MODULE_MARK
+
+    def _encode(self, args: tuple[Any, ...], kwargs: dict[str, Any], proof: bytes) -> Call:
+        arguments, tables = _pickling.dumps((args, kwargs))
+        return self._type, arguments + (proof or self._origin), tables, self._options
 
     def _type_now(self) -> tuple[str, str]:
         from ._unshipped import version
@@ -249,13 +265,7 @@ class Task(Generic[P]):
 
 def call(task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any], proof: bytes) -> Call:
     """`proof` is as in `_unshipped`."""
-    try:
-        type, priority, key = task._type, task._priority, task._key
-    except AttributeError:
-        checked(task)
-        raise
-    arguments, tables = _pickling.dumps((args, kwargs))
-    return type, arguments + (proof or task._origin), tables, priority, key, task._slots
+    return checked(task)._encode(args, kwargs, proof)
 
 
 def checked(task: Task[P]) -> Task[P]:
@@ -282,9 +292,15 @@ def named(name: str, arguments: bytes) -> Task[...]:
 
 
 def _find(
-    name: str, priority: float, key: int | None, slots: int = 1, origin: bytes = b""
+    name: str,
+    priority: float,
+    key: int | None,
+    slots: int = 1,
+    origin: bytes = b"",
+    pool: str | None = None,
 ) -> Task[...]:
-    return named(name, origin).options(priority=priority, key=key, slots=slots)
+    """The pickles of stored jobs call this, so a new parameter goes last."""
+    return named(name, origin)._with((priority, key, slots, pool))
 
 
 def _open_result(value: object, needs: object) -> object:

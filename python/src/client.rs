@@ -36,7 +36,7 @@ pub(crate) struct Client {
 /// A job's id, which Python only hands back.
 #[pyclass(frozen, from_py_object, module = "allback._native")]
 #[derive(Clone, Copy)]
-pub(crate) struct Job(JobId);
+pub(crate) struct Job(pub JobId);
 
 /// A job's results. One that arrives during an interrupted wait is kept for the next.
 #[pyclass(frozen, module = "allback._native")]
@@ -109,12 +109,13 @@ impl Client {
         py: Python,
         name: String,
         call: Call,
-        keeps_lemmas: bool,
-        parks: bool,
+        manner: (bool, bool, bool),
         number: u64,
     ) -> PyResult<Job> {
         let task = call.into_task()?;
+        let (keeps_lemmas, parks, is_run) = manner;
         self.call(py, move |it| {
+            let it = &if is_run { it.for_run()? } else { it.clone() };
             Ok(Job(submitter(it, parks).submit_in_call(&name, &task, keeps_lemmas, number)?.id()))
         })
     }
@@ -132,9 +133,9 @@ impl Client {
         })
     }
 
-    fn can_run(&self, py: Python, call: Call) -> PyResult<bool> {
-        let task = call.into_task()?;
-        self.call(py, move |client| client.can_run(&task))
+    fn can_run_only(&self, py: Python, other: Call, call: Call) -> PyResult<bool> {
+        let (other, task) = (other.into_task()?, call.into_task()?);
+        self.call(py, move |client| client.can_run_only(&other, &task))
     }
 
     /// Puts a program, and gives the type and the tables with which a task of it is submitted.
@@ -401,16 +402,22 @@ impl Results {
                 .ok_or_else(|| PyStopIteration::new_err(()))?
                 .map_err(raise)?,
         };
-        let read = match output.clone() {
-            output if output.has_tables() => self.client.call(py, move |_| output.read()),
-            output => output.read::<Output>().map_err(raise),
-        };
-        read.and_then(|it| decode_own(py, it)).inspect_err(|_| self.undecoded.lock().push(output))
+        self.client
+            .read_result(py, output.clone())
+            .inspect_err(|_| self.undecoded.lock().push(output))
     }
 }
 
 impl Client {
-    fn open(&self) -> PyResult<allback::Client> {
+    pub fn read_result<'py>(&self, py: Python<'py>, result: Unread) -> PyResult<Bound<'py, PyAny>> {
+        let output: Output = match result.has_tables() {
+            true => self.call(py, move |_| result.read())?,
+            false => result.read().map_err(raise)?,
+        };
+        decode_own(py, output)
+    }
+
+    pub fn open(&self) -> PyResult<allback::Client> {
         if self.pid != std::process::id() {
             return Err(AllbackError::new_err("a forked child needs a client of its own"));
         }
@@ -418,10 +425,10 @@ impl Client {
     }
 
     fn open_or_inherited(&self) -> PyResult<allback::Client> {
-        self.slot.lock().clone().ok_or_else(|| AllbackError::new_err("the client is closed"))
+        self.slot.lock().clone().ok_or_else(closed)
     }
 
-    fn call<T: Send + 'static>(
+    pub fn call<T: Send + 'static>(
         &self,
         py: Python,
         work: impl FnOnce(&allback::Client) -> Result<T, Error> + Send + 'static,
@@ -472,7 +479,11 @@ fn interruptibly<T: Send + 'static>(
     outcome.ok_or_else(|| AllbackError::new_err("the client panicked"))?.map_err(raise)
 }
 
-fn submitter(client: &allback::Client, parks: bool) -> allback::Client {
+pub(crate) fn closed() -> PyErr {
+    AllbackError::new_err("the client is closed")
+}
+
+pub(crate) fn submitter(client: &allback::Client, parks: bool) -> allback::Client {
     if parks { client.parking_failures() } else { client.clone() }
 }
 
@@ -492,6 +503,6 @@ fn receive<T: Send>(
     }
 }
 
-fn json(status: impl Serialize) -> String {
+pub(crate) fn json(status: impl Serialize) -> String {
     serde_json::to_string(&status).expect("a status is plain data")
 }

@@ -57,14 +57,12 @@ impl Context {
         &self,
         kind: (String, String),
         arguments: &Bound<PyBytes>,
-        priority: f64,
-        key: Option<u64>,
-        slots: u32,
+        options: wire::Options,
     ) -> PyResult<()> {
         let (py, (name, shape), tables) = (arguments.py(), kind, Vec::new());
         let arguments = ByteBuf::from(arguments.as_bytes());
         let most_bytes = 256 + name.len() + arguments.len();
-        let call = wire::Call { name, shape, arguments, tables, priority, key, slots };
+        let call = wire::Call { name, shape, arguments, tables, options };
         self.hand_in(py, Method::Spawn(wire::Child::Plain(call)), most_bytes)
     }
 

@@ -9,15 +9,13 @@ use pyo3::prelude::*;
 use crate::error::raise;
 use crate::table::{self, TableRef};
 
-/// Its type's name and shape, its arguments, the tables in them, its priority, its key and its slots.
+/// Its type's name and shape, its arguments, the tables in them, and its options.
 #[derive(FromPyObject)]
 pub(crate) struct Call<'py>(
     (String, String),
     Bound<'py, pyo3::types::PyBytes>,
     Vec<TableRef>,
-    f64,
-    Option<u64>,
-    u32,
+    wire::Options,
 );
 
 impl Call<'_> {
@@ -29,27 +27,17 @@ impl Call<'_> {
 
     /// For a client's call.
     pub fn into_task(self) -> PyResult<Prioritized> {
-        let Call((name, shape), arguments, tables, priority, _, slots) = self;
+        let Call((name, shape), arguments, tables, options) = self;
         let (arguments, tables) = (arguments.as_bytes().into(), table::unwrap(&tables)?);
-        Ok(DynamicTask { name, shape, arguments, tables, priority: 0 }
-            .with_priority(priority)
-            .with_slots(slots))
+        Ok(wire::complete(DynamicTask { name, shape, arguments, tables, priority: 0 }, options))
     }
 
     /// For a task's call.
     pub fn for_worker(&self) -> PyResult<wire::Call> {
-        let Call(kind, arguments, tables, priority, key, slots) = self;
+        let Call(kind, arguments, tables, options) = self;
         let ((name, shape), arguments) = (kind.clone(), arguments.as_bytes().to_vec().into());
         let tables = table::numbers(tables)?;
-        Ok(wire::Call {
-            name,
-            shape,
-            arguments,
-            tables,
-            priority: *priority,
-            key: *key,
-            slots: *slots,
-        })
+        Ok(wire::Call { name, shape, arguments, tables, options: options.clone() })
     }
 }
 

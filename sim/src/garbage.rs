@@ -64,6 +64,7 @@ pub fn pester_server(script: &[u8]) -> u64 {
     let submit = |name: &str, tables: &[TableId]| {
         let (type_name, payload) = Default::default();
         Request::Submit {
+            patience_ms: None,
             name: name.into(),
             type_name,
             kind: Kind(0),

@@ -43,7 +43,7 @@ mod world;
 
 pub use fault::Fault;
 pub use network::Machine;
-pub use program::{Mission, Step, TaskNo};
+pub use program::{Mission, POOL, Step, TaskNo};
 pub use report::Report;
 pub use search::{GoalNo, Question, Search};
 pub use seeds::{Failure, run_seeds};

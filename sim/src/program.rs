@@ -22,6 +22,8 @@ pub enum Step {
     Work(Duration),
     /// Does nothing, but has its parent give it so many slots.
     Slots(u16),
+    /// Does nothing, but has its parent spawn it in the one pool that there is besides the default.
+    Pooled,
     /// Takes so many more MiB of memory, until its run ends.
     Take(u32),
     /// Fills a cache of so many MiB in its worker's process, which nothing frees.
@@ -155,6 +157,8 @@ pub struct Mission {
     pub streams: bool,
     /// How often it does all that, under the same name.
     pub rounds: u32,
+    /// For how long its client may be away, if the job is to end with that.
+    pub patience: Option<Duration>,
 }
 
 impl Step {
@@ -183,6 +187,7 @@ impl Mission {
     /// Submits at once, and does nothing unusual.
     pub fn new(root: TaskNo) -> Mission {
         Mission {
+            patience: None,
             root,
             at: Time::ZERO,
             puts: false,
@@ -257,6 +262,10 @@ impl Program {
     pub fn slots(&self, task: TaskNo) -> Option<u16> {
         let mut steps = self.tasks.get(task as usize)?.iter();
         steps.find_map(|step| if let Step::Slots(slots) = step { Some(*slots) } else { None })
+    }
+
+    pub fn is_pooled(&self, task: TaskNo) -> bool {
+        self.steps(task).is_some_and(|steps| steps.iter().any(|it| matches!(it, Step::Pooled)))
     }
 
     /// How many MiB of memory a task takes in all.
@@ -358,6 +367,9 @@ fn children(steps: &[Step]) -> impl Iterator<Item = (TaskNo, Place)> {
 pub(crate) fn kind_of(task: TaskNo) -> Kind {
     if task.is_multiple_of(4) { Kind::new("changed", "new") } else { Kind::of("task") }
 }
+
+/// The pool of a task that is [`Step::Pooled`].
+pub const POOL: &str = "model";
 
 pub(crate) const OUTDATED: Kind = Kind::new("changed", "old");
 

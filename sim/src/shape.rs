@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use allback_bank::Rules;
 use allback_protocol::limits::{DEFAULT_FRONTIER_MB, MAX_JOB_RESULTS_BYTES};
+use allback_protocol::pool::DEFAULT;
 use allback_protocol::suspension::Mode;
 use allback_worker::UNSAVED_BYTES;
 use fastrand::Rng;
 
-use crate::{ms, one_in, pick};
+use crate::{POOL, ms, one_in, pick};
 
 /// What a simulated cluster is made of. The default is small and ordinary.
 #[derive(Clone, Debug)]
@@ -39,6 +40,10 @@ pub struct Shape {
     pub larger_worker: Option<usize>,
     /// Whether every seventh task takes several slots, as far as the workers have them.
     pub has_wide_tasks: bool,
+    /// The pools of the first so many workers.
+    pub pools: Vec<&'static [&'static str]>,
+    /// Whether every fifth task is [pooled](crate::Step::Pooled).
+    pub has_pooled_tasks: bool,
     /// Whether every second worker has one of the two task types in an older shape.
     pub is_mixed: bool,
     /// How many clients share the jobs.
@@ -120,6 +125,8 @@ impl Default for Shape {
             slots: 2,
             larger_worker: None,
             has_wide_tasks: false,
+            pools: Vec::new(),
+            has_pooled_tasks: false,
             task_memory: None,
             kernel_memory: None,
             has_heavy_tasks: false,
@@ -169,11 +176,15 @@ impl Shape {
         let keepers = rng.usize(1..=workers);
         let wish = |_| (!one_in(rng, 4)).then(|| rng.u16(..count as u16));
         let (wishes, seed) = ((0..workers).map(wish).collect(), rng.u64(..));
+        let has_pool = (seed >> 32) % 7 == 0;
         Shape {
             workers: wishes,
             seed,
             larger_worker: None,
             has_wide_tasks: (seed >> 48) % 3 == 0,
+            // Only the first worker is sure to be brought back, so it must be able to run all tasks.
+            pools: if has_pool { vec![&[POOL, DEFAULT], &[DEFAULT], &[POOL]] } else { Vec::new() },
+            has_pooled_tasks: has_pool,
             task_memory: Some(256),
             kernel_memory: None,
             has_heavy_tasks: (seed >> 52) % 4 == 0,

@@ -11,12 +11,14 @@ use allback_protocol::mark::Mark;
 use allback_protocol::membership::Order;
 use allback_protocol::size::Killed;
 use allback_protocol::tables::DiskId;
+use allback_protocol::task::Kind;
 use fastrand::Rng;
 
 use crate::checker::Checker;
 use crate::clock::Clock;
 use crate::disk::Disk;
-use crate::{Health, Machine, Shape};
+use crate::program::{POOL, kind_of};
+use crate::{Health, Machine, Shape, TaskNo};
 
 pub(crate) struct Shared {
     pub disks: RefCell<BTreeMap<Machine, Disk>>,
@@ -28,6 +30,9 @@ pub(crate) struct Shared {
     pub orders: RefCell<Vec<(Order, bool)>>,
     pub health: RefCell<BTreeMap<Machine, Health>>,
     pub runs_on: RefCell<BTreeMap<Machine, u64>>,
+    /// Where each run of each task has begun.
+    pub machines_of: RefCell<BTreeMap<TaskNo, Vec<Machine>>>,
+    has_pooled_tasks: bool,
     pub has_deep_tables: bool,
     pub has_dice: bool,
     pub spreads_names: bool,
@@ -59,6 +64,8 @@ impl Shared {
             orders: RefCell::default(),
             health: RefCell::default(),
             runs_on: RefCell::default(),
+            machines_of: RefCell::default(),
+            has_pooled_tasks: shape.has_pooled_tasks,
             clock,
             has_deep_tables: shape.has_deep_tables,
             has_dice: shape.has_dice,
@@ -88,6 +95,12 @@ impl Shared {
     pub fn begin_run(&self, machine: Machine) -> Health {
         *self.runs_on.borrow_mut().entry(machine).or_default() += 1;
         self.health.borrow().get(&machine).copied().unwrap_or_default()
+    }
+
+    pub fn kind_of(&self, task: TaskNo) -> Kind {
+        let is_pooled =
+            self.has_pooled_tasks && task % 5 == 2 || self.checker().program.is_pooled(task);
+        if is_pooled { kind_of(task).in_pool(POOL) } else { kind_of(task) }
     }
 
     pub fn trace(&self, what: fmt::Arguments) {

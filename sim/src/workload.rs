@@ -37,6 +37,7 @@ pub(crate) fn draw(world: &mut World, rng: &mut Rng, span: Duration, is_heavy: b
         }
         let puts = one_in(rng, 3);
         world.submit(Mission {
+            patience: None,
             root,
             at: span.mul_f64(rng.f64()),
             puts,

@@ -84,7 +84,9 @@ impl World {
             let is_outdated = shape.is_mixed && worker % 2 == 1;
             let size = 1 + u32::from(shape.larger_worker == Some(worker));
             let (slots, memory) = (size * shape.slots, shape.task_memory.map(|mib| size * mib));
-            let duty = Duty::Work { wish: wish.map(BankId), slots, memory, is_outdated };
+            let pools =
+                shape.pools.get(worker).copied().unwrap_or(&[allback_protocol::pool::DEFAULT]);
+            let duty = Duty::Work { wish: wish.map(BankId), slots, memory, is_outdated, pools };
             roles.push(Role::Node { duty, process: None });
         }
         for _ in 0..shape.clients {
@@ -211,9 +213,19 @@ impl World {
         self.shared.checker().is_done(root)
     }
 
+    /// The status of the job that began with `root`, even if it has been deleted.
+    pub fn status(&self, root: TaskNo) -> allback_protocol::status::JobStatus {
+        self.shared.checker().status(root).expect("the job has been submitted")
+    }
+
     /// The longest that any job so far has had its verdict after its last task, or after `since`.
     pub fn longest_wait_for_a_verdict(&self, since: Time) -> Duration {
         self.shared.checker().longest_wait_for_a_verdict(since)
+    }
+
+    /// The machine of each run of a task so far.
+    pub fn machines_of(&self, task: TaskNo) -> Vec<Machine> {
+        self.shared.machines_of.borrow().get(&task).cloned().unwrap_or_default()
     }
 
     /// How many copies of tables a machine's disk has.

@@ -20,6 +20,7 @@ mod resources;
 mod restarts;
 mod scopes;
 mod searches;
+mod service;
 mod stops;
 mod tables;
 #[cfg(test)]
@@ -65,6 +66,7 @@ pub fn judge(lines: &[Line], skew: Time) -> Report {
     ailments::judge(&history, &mut report);
     failures::judge(&history, &mut report);
     resources::judge(&history, &mut report);
+    service::judge(&history, &mut report);
     for line in lines {
         judge_line(line, &history, &mut report);
     }

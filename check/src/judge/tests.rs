@@ -10,8 +10,8 @@ use crate::load::glutton::TASK_MEMORY_MB;
 use crate::load::hostile::Attack;
 use crate::load::{WIDEST, crash};
 use crate::record::{
-    Bank, Conduct, Counted, Departure, End, Entry, Event, Fault, Footprint, Found, Line, Members,
-    Offer, Shape, Status, Told, Ways, planned_failure,
+    Bank, Bill, Conduct, Counted, Departure, End, Entry, Event, Fault, Footprint, Found, Line,
+    Members, Offer, Shape, Status, Stint, Told, Ways, planned_failure,
 };
 
 #[test]
@@ -120,6 +120,43 @@ fn a_job_stays_paused_after_its_command() {
         Record::sound().and(500, moved).and(7_000, Entry::Arrived { journey: 1 }).broken()
     };
     assert_eq!((paused_until(2_000_000), paused_until(1_999_999)), (vec![], vec![P5]));
+}
+
+#[test]
+fn a_bill_is_too_high_falls_or_is_too_low_without_a_fault() {
+    let bill = |ms: u64, unfinished, verdict| {
+        Entry::Billed(Bill { job: 1, cost: ms * 1_000, unfinished, verdict })
+    };
+    let billed = |ms| {
+        let record = Record::sound().works(stint(1, "w0.1", 100), 600);
+        record.and(800, bill(ms, 0, Some(Verdict::Done)))
+    };
+    let broken = [1_000, 1_400, 700].map(|ms| billed(ms).broken());
+    assert_eq!(broken, [vec![], vec![Service], vec![Service]]);
+    assert_eq!(billed(700).and(400, fault(350, 400, false)).broken(), []);
+    assert_eq!(billed(1_000).and(700, bill(900, 1, None)).broken(), []);
+    assert_eq!(billed(1_000).and(700, bill(1_001, 1, None)).broken(), [Service]);
+    assert_eq!(billed(1_000).and(700, bill(900, 0, None)).broken(), [Service]);
+}
+
+#[test]
+fn a_task_runs_outside_its_pool() {
+    let pooled = Stint { pool: Some("gpu".into()), ..stint(1, "w0.1", 100) };
+    let record = || Record::sound().works(pooled.clone(), 110);
+    let of = |pools: &str| Entry::Pools { pools: pools.split(',').map(String::from).collect() };
+    assert_eq!(record().and(1, of("gpu,default")).broken(), []);
+    assert_eq!(record().and(1, of("gpu")).broken(), [Service]);
+    assert_eq!(record().broken(), [Service]);
+}
+
+#[test]
+fn a_job_expires_early_or_late() {
+    let at = |(at, grace)| {
+        let expired = Entry::Expired { job: 1, earliest: 800_000, due: 900_000, grace };
+        Record::sound().and(at, expired).broken()
+    };
+    let broken = [(790, 0), (850, 0), (6_000, 0), (6_000, 200_000)].map(at);
+    assert_eq!(broken, [vec![P6], vec![], vec![P5], vec![]]);
 }
 
 #[test]
@@ -851,6 +888,10 @@ impl Record {
         self.and(4_000, event(3, Event::Verdict { name: "check-2".into(), verdict })).broken()
     }
 
+    fn works(self, stint: Stint, until: u64) -> Record {
+        self.and(stint.since / 1_000, Entry::Works(stint.clone())).and(until, Entry::Works(stint))
+    }
+
     fn hears(self, told: Told) -> Record {
         self.and(210, Entry::Told(told))
     }
@@ -919,6 +960,12 @@ fn contains(outer: &str, inner: &str) -> Entry {
 
 fn demand(bank: u16, conduct: Conduct, from: u64) -> Entry {
     Entry::Demand { bank, conduct, from: from * 1000, to: 900_000 }
+}
+
+/// A run that takes two slots.
+fn stint(run: u64, worker: &str, since: u64) -> Stint {
+    let (worker, since) = (worker.into(), since * 1_000);
+    Stint { run, job: 1, worker, since, slots: 2, pool: None }
 }
 
 fn submitting(job: u64) -> Entry {

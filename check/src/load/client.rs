@@ -21,7 +21,7 @@ use super::tree::{Branch, mended};
 use super::{
     PATIENCE, bounds, crash, editions, flood, glutton, graphs, hoard, homes, is_expected, job_name,
     job_number, lemmas, lines, mover, pace, programs, prover, puts, questions, reads, ring,
-    stranded, swarm, tails, timed, tower, wander,
+    service, stranded, swarm, tails, timed, tower, wander,
 };
 use crate::record::{self, Entry, JobNumber, Reader, Shape, Status};
 
@@ -147,6 +147,8 @@ pub enum Mix {
     Journeys,
     /// Like `Hoard`, beside such jobs
     Nomads,
+    /// Jobs that are billed, use pools or end with their clients, beside short ones
+    Service,
 }
 
 /// Runs the load until told to finish. Then it stays connected, so that leaving cannot hide a leak.
@@ -375,6 +377,13 @@ impl Mix {
             Mix::Nomads => {
                 [Mix::Hoard.lanes(), vec![Work::Trials("journey", mover::trial); 2]].concat()
             }
+            Mix::Service => vec![
+                Work::Jobs(Short),
+                Work::Pins,
+                Work::Trials("billed", service::billed),
+                Work::Trials("placed", service::placed),
+                Work::Trials("attended", service::attended),
+            ],
             Mix::Wide => [jobs(&[Wide; 3]), vec![Work::Pins]].concat(),
             Mix::Gluttons => {
                 vec![Work::Jobs(Short), Work::Pins, Work::Trials("glutton", glutton::trial)]

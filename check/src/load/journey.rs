@@ -94,7 +94,7 @@ impl Run {
         from: u32,
         mut state: Option<Table>,
     ) -> Result<(), Error> {
-        let (run, rng) = (fastrand::u64(..), &mut fastrand::Rng::new());
+        let (run, rng) = (record::unique_number(), &mut fastrand::Rng::new());
         state.iter().try_for_each(|table| read(cx, table))?;
         for step in from..STEPS {
             sleep(Duration::from_millis(rng.u64(..40 + 40 * u64::from(walk % 5))));

@@ -70,7 +70,7 @@ fn serve(worker: u32) -> Result<std::convert::Infallible> {
         let ([task, _, _], arguments) = hear_words("task")?;
         TASK.set(task.parse()?);
         let Step { branch, tables } = serde_json::from_str(&arguments)?;
-        let number = fastrand::u64(..1 << 48);
+        let number = record::unique_number();
         let (job, index) = (branch.job, branch.index);
         // The protocol does not tell a prover its worker's identity.
         record::write(Entry::Began { run: number, job, index, worker: String::new() });

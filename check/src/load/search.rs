@@ -99,7 +99,7 @@ impl Drop for Run {
 
 impl Run {
     fn begin(task: Seek, cx: &Context) -> Run {
-        let (number, worker) = (fastrand::u64(..1 << 48), cx.worker().to_string());
+        let (number, worker) = (record::unique_number(), cx.worker().to_string());
         record::write(Entry::Began { run: number, job: task.job, index: task.index, worker });
         let (rng, table) = (Rng::with_seed(number), task.table.clone());
         let mut run = Run { task, number, rng, held: Vec::new(), end: End::Stopped };
@@ -175,7 +175,7 @@ impl Run {
         let others = [(); 3].map(|()| self.rng.u32(1..size));
         let goals = self.branches().chain(others).filter(|next| next % 4 != 3);
         let goals = Vec::from_iter(goals.map(|next| {
-            let goal = self.child(next, Part::Goal(fastrand::u64(..)));
+            let goal = self.child(next, Part::Goal(record::unique_number()));
             if flushes { goal.orphaned() } else { goal }
         }));
         let spawn = |cx: &mut Context| {

@@ -79,7 +79,7 @@ pub fn everyday_len(rng: &mut fastrand::Rng) -> usize {
 
 /// The seed carries the length, so that a table cut short does not verify.
 pub fn new_seed(len: usize) -> u64 {
-    fastrand::u64(..) << 32 | len as u64
+    record::unique_number() << 32 | len as u64
 }
 
 /// The bytes of the table with this seed.

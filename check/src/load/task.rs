@@ -105,7 +105,7 @@ impl Drop for Run {
 
 impl Run {
     fn begin(step: Step, cx: &Context) -> Run {
-        let (run, branch) = (fastrand::u64(..1 << 48), step.branch);
+        let (run, branch) = (record::unique_number(), step.branch);
         let worker = cx.worker().to_string();
         record::write(Entry::Began { run, job: branch.job, index: branch.index, worker });
         if branch.duty == Duty::StandIn {

@@ -5,6 +5,7 @@ use anyhow::Result;
 
 use super::crash::Saboteur;
 use super::editions;
+use super::errand::Errand;
 use super::flood::Flood;
 use super::glutton::Glutton;
 use super::graphs::Graph;
@@ -25,6 +26,7 @@ use super::swarm::Swarm;
 use super::tails::Tail;
 use super::task::Step;
 use super::wander::Wander;
+use crate::record::{self, Entry};
 
 /// Works until SIGTERM.
 pub fn run(options: WorkerOptions, edition: Option<usize>) -> Result<()> {
@@ -36,6 +38,9 @@ pub fn run(options: WorkerOptions, edition: Option<usize>) -> Result<()> {
     }
     std::thread::spawn(clear_shelves);
     std::thread::spawn(crate::trouble::follow);
+    if !options.pool.is_empty() {
+        record::write(Entry::Pools { pools: options.pool.clone() });
+    }
     let worker = Worker::new()
         .task::<Step>()
         .task::<Seek>()
@@ -56,6 +61,7 @@ pub fn run(options: WorkerOptions, edition: Option<usize>) -> Result<()> {
         .task::<Hoard>()
         .task::<Journey>()
         .task::<Dweller>()
+        .task::<Errand>()
         .task::<Glutton>()
         .task::<Saboteur>();
     Ok(edition.into_iter().fold(worker, editions::teach).run(options)?)

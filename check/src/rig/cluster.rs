@@ -19,6 +19,7 @@ use crate::judge::{CLEARED_WITHIN, FREED_WITHIN};
 use crate::load::LARGE_TABLE_BYTES;
 use crate::load::client::Mix;
 use crate::load::editions::EDITIONS;
+use crate::load::errand::POOL;
 use crate::load::glutton::TASK_MEMORY_MB;
 use crate::load::puts::DISK_MB;
 use crate::load::swarm::FRONTIER_MB;
@@ -505,6 +506,10 @@ impl Cluster {
                 Load::Rust(Mix::Programs) if i % 2 == 1 => format!(
                     "allback-check record {node} exec BIN/allback worker {flags} --allow-programs"
                 ),
+                Load::Rust(Mix::Service) if i == 0 => {
+                    let also = if bank == 0 { ",default" } else { "" };
+                    format!("allback-check record {node} worker {flags} --pool {POOL}{also}")
+                }
                 Load::Rust(_) => format!("allback-check record {node} worker {flags}"),
                 Load::Python { .. } => format!(
                     "allback-check record {node} exec BIN/allback worker --python load.py {flags}"
@@ -565,7 +570,7 @@ impl Cluster {
             node.command.env("ALLBACK_CREDENTIALS", std::path::absolute("credentials")?);
         }
         if role == Role::Client
-            && matches!(self.layout.load, Load::Rust(Mix::Journeys | Mix::Nomads))
+            && matches!(self.layout.load, Load::Rust(Mix::Journeys | Mix::Nomads | Mix::Service))
         {
             node.command.env("ALLBACK_JOIN", format!("@{BANKS}"));
             node.command.env("ALLBACK_CREDENTIALS", "credentials");

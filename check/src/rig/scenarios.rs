@@ -54,6 +54,13 @@ pub const FULL: &[Scenario] = &[
     // On a busy machine it takes eight minutes to save a million tables.
     scenario("tail-cancel", Layout { slots: 128, ..mix(Mix::ManyTables) }, 1, &[CalmUntilTables(1_000_000, 700_000)]),
     scenario("zones-lost", Layout { zoned: true, ..FLEET }, 1, &[LoseZone(0, 25_000), LoseZone(1, 25_000), LoseZone(2, 25_000)]),
+    scenario("service-calm", SERVICE, 1, &[Calm(45_000)]),
+    scenario("service-processes", SERVICE, 1, SERVICE_PROCESSES),
+    scenario("service-network", SERVICE, 1, SERVICE_NETWORK),
+    scenario("service-banks", Layout { banks: 3, grows: true, workers: 3, ..SERVICE }, 1, &[
+        Calm(3_000), Grow, Calm(15_000), Disk(Leader, Empty), Stop, Calm(6_000), RestartApart(3_000), Calm(6_000),
+        Retire(&Crash(Leader)), Calm(6_000), Retire(&Crash(Worker)), Calm(20_000),
+    ]),
     // No client is killed, since one that restarts does not take its journeys up again. Their commands are.
     scenario("journeys-processes", JOURNEYS, 2, &[
         Again(4, &Crash(Worker)), Again(3, &Crash(Leader)), Pause(Worker, 4_000), Pause(Leader, 2_000), Crash(AllWorkers),
@@ -397,6 +404,19 @@ const NETWORK: &[Fault] = &[
     Vanish(Machines(0)), Flap(BankAndWorkers, 5_000), Lossy(10, 4_000), Storm(10_000),
 ];
 
+/// No client is harmed, or its jobs of `run` would rightly fail. Bills are judged in the calms.
+#[rustfmt::skip]
+const SERVICE_PROCESSES: &[Fault] = &[
+    Again(3, &Crash(Worker)), At(0, &Crash(Leader)), Calm(6_000), At(1, &Crash(Leader)), Pause(Worker, 4_000), Calm(6_000),
+    Pause(Leader, 2_000), Crash(AllWorkers), Calm(15_000), Drain(Worker), Kill(Machines(0)), Calm(6_000),
+    Pause(Bank, 4_000), PowerLoss(AllBanks), Calm(20_000),
+];
+#[rustfmt::skip]
+const SERVICE_NETWORK: &[Fault] = &[
+    Cut(Worker, 4_000), Split(Bank, OtherBanks, 4_000), Calm(6_000), Mute(Leader, 3_000), Split(Worker, AllBanks, 4_000),
+    Vanish(Machines(0)), Calm(15_000), Datagrams(LOSSY, &Crash(Worker)), Split(Bank, OtherBanks, 12_000), Calm(20_000),
+];
+
 #[rustfmt::skip]
 const SHORT_PAUSES: &[Fault] = &[
     Again(15, &Pause(BankNumber(1), 500)), Again(5, &Pause(BankNumber(0), 700)), Again(3, &Pause(Worker, 1_200)),
@@ -475,6 +495,7 @@ const FOUR_BANKS: Layout = Layout { banks: 4, workers: 2, ..LOANS };
 const FLEET: Layout = Layout { workers: 6, ..mix(Mix::Hoard) };
 const JOURNEYS: Layout = mix(Mix::Journeys);
 const NOMADS: Layout = Layout { moving: true, spares: 6, workers: 6, ..mix(Mix::Nomads) };
+const SERVICE: Layout = mix(Mix::Service);
 const YEAR: i64 = 365 * 24 * 3_600;
 
 const fn mix(mix: Mix) -> Layout {

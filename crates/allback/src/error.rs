@@ -54,6 +54,12 @@ pub enum Error {
     /// A job's copy could not be written or read.
     #[error(transparent)]
     Place(#[from] PlaceError),
+    /// A job of [`Client::run`](crate::Client::run) has ended early.
+    #[error("the job has ended as {0}")]
+    NotDone(allback_protocol::status::Verdict),
+    /// No job was started.
+    #[error("ALLBACK_RUN_PATIENCE must be a time of at least 2s, such as 90s or 1h")]
+    BadPatience,
     /// No copy was made of a job. Unless it has ended, it goes on.
     #[error("the job was not suspended: {0}")]
     NotSuspended(String),
@@ -72,6 +78,9 @@ pub enum Error {
     /// A task asks for no [slots](crate::Task::slots), or for more than a worker can have.
     #[error("a task takes 1 to 65536 slots, not {0}")]
     BadSlots(u32),
+    /// No [pool](crate::Task::pool) can have this name.
+    #[error("{rule}, unlike {0:?}", rule = allback_protocol::pool::RULE)]
+    BadPool(String),
     /// A task offered NaN, which is neither better nor worse than any bound.
     #[error("a bound cannot be NaN")]
     NotANumber,
@@ -152,6 +161,9 @@ pub enum Error {
     /// The credentials or addresses cannot work.
     #[error(transparent)]
     Net(#[from] NetError),
+    /// The folder of a [download](crate::Job::download) cannot be written.
+    #[error(transparent)]
+    Download(std::io::Error),
     /// A bank gave an answer that does not fit the question.
     #[error("a bank gave an answer that does not fit the question")]
     Protocol,
@@ -178,4 +190,8 @@ pub(crate) fn check_name(name: &str) -> Result<(), Error> {
     } else {
         Err(Error::BadName(name.len()))
     }
+}
+
+pub(crate) fn check_pool(name: &str) -> Result<&str, Error> {
+    if allback_protocol::pool::is_name(name) { Ok(name) } else { Err(Error::BadPool(name.into())) }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use allback_net::{NetError, Security};
 use allback_protocol::credential::Role;
 
+use crate::error::check_pool;
 use crate::{LogOptions, TableOptions};
 
 /// How to reach a cluster.
@@ -49,6 +50,11 @@ pub struct WorkerOptions {
     /// The bank to join [default: the one with the fewest workers]
     #[arg(long, env = "ALLBACK_BANK")]
     pub bank: Option<u16>,
+    /// Run only the tasks that ask for one of these pools. Those that ask for none are in `default`
+    /// [default: default]
+    #[arg(long, env = "ALLBACK_POOL", value_name = "NAME,...")]
+    #[arg(value_delimiter = ',', value_parser = |name: &str| check_pool(name).map(String::from))]
+    pub pool: Vec<String>,
     /// How many tasks may run at once, each on a thread. Raise it for tasks that mostly wait
     /// [default: --cores]
     #[arg(long, env = "ALLBACK_SLOTS", value_parser = clap::value_parser!(u32).range(1..=65_536))]
@@ -114,6 +120,7 @@ impl WorkerOptions {
         WorkerOptions {
             cluster,
             bank: None,
+            pool: Vec::new(),
             slots: None,
             waiting_tasks: None,
             cores: None,

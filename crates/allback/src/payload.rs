@@ -31,7 +31,7 @@ use crate::shape::{Fit, Layout, layout_of};
 use crate::survey::Survey;
 use crate::table::{OpenPassage, for_comparison, with_tables};
 use crate::worker::large_stack;
-use crate::{Error, Task};
+use crate::{DynamicTask, Error, TableRef, Task};
 
 /// What a reference counts for toward the size of a payload.
 const REFERENCE_BYTES: usize = 10;
@@ -64,10 +64,10 @@ pub(crate) fn append_task<T: Task>(
 ) -> Result<(), Error> {
     let (start, passage, fits) = (payload.len(), OpenPassage::new(tables), Cell::new(Fit::Proven));
     match task.as_dynamic() {
-        Some(_) => codec::try_append(payload, task),
-        None => codec::try_append(payload, &layout.check(task, &fits)),
+        Some(task) if task.is_json() => append_json(&task.arguments, &task.tables, payload)?,
+        Some(_) => codec::try_append(payload, task).map_err(encoding)?,
+        None => codec::try_append(payload, &layout.check(task, &fits)).map_err(encoding)?,
     }
-    .map_err(encoding)?;
     drop(passage);
     check_size(&payload[start..], tables)?;
     if fits.get() != Fit::Proven {
@@ -75,6 +75,20 @@ pub(crate) fn append_task<T: Task>(
     }
     append_origins(payload, tables);
     Ok(())
+}
+
+/// Adds `json`, with a reference to the next of `tables` in place of each zero byte.
+fn append_json(json: &[u8], tables: &[TableRef], payload: &mut Vec<u8>) -> Result<(), Error> {
+    let (start, mut pieces) = (payload.len(), json.split(|&byte| byte == 0));
+    payload.extend(pieces.next().unwrap_or_default());
+    if pieces.clone().count() != tables.len() {
+        return Err(encoding("a task in JSON needs one zero byte for each of its tables"));
+    }
+    for (table, piece) in tables.iter().zip(pieces) {
+        serde_json::to_writer(&mut *payload, table).map_err(encoding)?;
+        payload.extend(piece);
+    }
+    serde_json::from_slice::<de::IgnoredAny>(&payload[start..]).map(drop).map_err(encoding)
 }
 
 #[inline(always)]
@@ -99,7 +113,9 @@ pub(crate) fn take_origins<'a>(payload: &'a [u8], tables: &[Handle]) -> &'a [u8]
 pub(crate) fn encode_first_task<T: Task>(task: &T) -> Result<(Vec<u8>, Handles), Error> {
     let (mut payload, mut tables) = (Vec::new(), Handles::new());
     encode_task(task, &mut payload, &mut tables)?;
-    if let Some(sorted) = sorted(task, take_origins(&payload, &tables), &mut tables) {
+    if !task.as_dynamic().is_some_and(DynamicTask::is_json)
+        && let Some(sorted) = sorted(task, take_origins(&payload, &tables), &mut tables)
+    {
         (payload, tables) = sorted;
         append_origins(&mut payload, &tables);
     }
@@ -207,11 +223,15 @@ pub(crate) fn decode_result<T: Serialize + DeserializeOwned>(
     Ok(result)
 }
 
-/// A first task in JSON.
-pub(crate) fn decode_json<T: Serialize + DeserializeOwned>(json: &[u8]) -> serde_json::Result<T> {
-    let (task, doubts) = noting_doubts(|| serde_json::from_slice(json));
+/// A task in JSON.
+pub(crate) fn decode_json<T: Serialize + DeserializeOwned>(
+    json: &[u8],
+    tables: &mut Handles,
+) -> serde_json::Result<T> {
+    let json = take_origins(json, tables);
+    let (task, doubts) = noting_doubts(|| with_tables(tables, || serde_json::from_slice(json)));
     let Finite(task) = task?;
-    Named::Json.check(&task, doubts, json, &mut Handles::new()).map_err(de::Error::custom)?;
+    Named::Json.check(&task, doubts, json, tables).map_err(de::Error::custom)?;
     Ok(task)
 }
 
@@ -266,7 +286,7 @@ impl Named {
     fn read<T: DeserializeOwned>(self, bytes: &[u8], tables: &mut Handles) -> Option<T> {
         let (value, _) = noting_doubts(|| match self {
             Named::Cbor | Named::CompactCbor => self.decode_cbor(bytes, tables).ok(),
-            Named::Json => serde_json::from_slice(bytes).ok(),
+            Named::Json => with_tables(tables, || serde_json::from_slice(bytes)).ok(),
         });
         value
     }

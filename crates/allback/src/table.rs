@@ -1,6 +1,7 @@
 //! Table references, and the only way for one to leave its node.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::fmt;
 
 use allback_protocol::TableId;
@@ -80,6 +81,22 @@ struct Mention {
 
 /// The fields of a [`Mention`]. In any other payload than its own, its index would name another table.
 pub(crate) const MENTION_FIELDS: [&str; 3] = ["table_index", "len", "nesting"];
+
+/// The extent of each table that a result mentions, by its index.
+pub(crate) fn extents_in(result: &serde_json::Value) -> BTreeMap<usize, Extent> {
+    let (mut extents, mut unread) = (BTreeMap::new(), vec![result]);
+    while let Some(value) = unread.pop() {
+        unread.extend(value.as_array().into_iter().flatten());
+        let Some(fields) = value.as_object() else { continue };
+        match (fields.len() == MENTION_FIELDS.len()).then(|| Mention::deserialize(value)) {
+            Some(Ok(Mention { table_index, len, nesting })) => {
+                extents.insert(table_index, Extent { len, nesting, origin: None });
+            }
+            _ => unread.extend(fields.values()),
+        }
+    }
+    extents
+}
 
 /// What this thread is doing with a payload. Most payloads have no references, and for those this
 /// is all that is touched.

@@ -44,6 +44,14 @@ pub trait Task: Serialize + DeserializeOwned + 'static {
         1
     }
 
+    /// The [pool](crate::WorkerOptions::pool) of workers that must run it, if not `default`. Children do not inherit it.
+    ///
+    /// While that has no worker the task waits, and the status says so.
+    #[inline(always)]
+    fn pool(&self) -> Option<&str> {
+        None
+    }
+
     #[doc(hidden)]
     #[inline(always)]
     fn as_dynamic(&self) -> Option<&DynamicTask> {

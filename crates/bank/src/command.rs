@@ -185,6 +185,16 @@ pub(crate) enum Command<'a> {
         #[serde(borrow)]
         shortage: Shortage<'a>,
     },
+    /// Some jobs of this `home` now have so many tasks here.
+    Unfinished {
+        home: BankId,
+        changes: Vec<(JobId, u64)>,
+    },
+    /// This job is to end with its client, which has been away for so long.
+    ClientGone {
+        job: JobId,
+        seconds: u64,
+    },
     /// From now on, an entry looks up the keys of at most so many goals.
     LimitLookups(u32),
     /// Runs of just these jobs are to keep their children until they end.

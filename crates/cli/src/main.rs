@@ -63,6 +63,8 @@ enum Command {
     Submit(job::SubmitArgs),
     /// Print a job's results, and wait for its verdict
     Wait(job::WaitArgs),
+    /// Wait for a job's verdict, and write its results and all their tables to a folder
+    Get(commands::get::Args),
     /// Print what a job's tasks have printed, and their errors, from every worker
     Logs(job::LogsArgs),
     /// End a job early
@@ -134,6 +136,7 @@ fn run(command: Command, out: Output, logging: &LogOptions) -> Result<Exit> {
         Command::Worker(args) => worker::run(args),
         Command::Submit(args) => job::submit(args, out),
         Command::Wait(args) => job::wait(args, out),
+        Command::Get(args) => commands::get::run(args, out),
         Command::Logs(args) => job::logs(args, out),
         Command::Retry(args) => job::retry(args, out),
         Command::Cancel(name) => job::cancel(name, out),

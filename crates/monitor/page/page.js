@@ -115,7 +115,8 @@ function drawJobs() {
     ["Elapsed", "number", (job) => elapsed(job.elapsed_ms)],
     ["Tasks finished", "number", (job) => exact(job.tally.finished)],
     ["A second", "number", (job) => now(job, rates(job.points, "finished"), brief)],
-    ["Frontier", "number", (job) => now(job, levels(job.points, "frontier"), exact)],
+    ["Unfinished", "number", (job) => exact(job.unfinished)],
+    ["Slot-seconds", "number", (job) => exact(job.slot_seconds)],
     ["Depth", "number", (job) => exact(job.tally.max_depth)],
     ["Requeued", "number", (job) => exact(job.tally.requeued)],
     ["Results", "number", (job) => exact(job.results)],
@@ -131,7 +132,7 @@ function drawJobs() {
   show(
     "#job",
     el("div", el("h3", "Tasks a second", legend), chart(rates(chosen.points, "finished"), "blue", brief, fences)),
-    el("div", el("h3", "Frontier"), chart(levels(chosen.points, "frontier"), "amber", brief, fences)),
+    el("div", el("h3", "Unfinished tasks"), chart(levels(chosen.points, "unfinished"), "amber", brief, fences)),
     el("div.credit", creditOf(chosen)),
   );
   drawFigures(chosen);

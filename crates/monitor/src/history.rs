@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use allback::status::{Activity, BankStatus, Explanation, HolderKind, JobStatus, Wait};
+use allback::status::{Activity, BankStatus, Explanation, JobStatus, Wait};
 use allback::{BankId, JobId};
 use serde::Serialize;
 
@@ -56,7 +56,7 @@ pub(crate) struct Job {
 pub(crate) struct JobPoint {
     unix_ms: u64,
     finished: u64,
-    frontier: Option<u64>,
+    unfinished: u64,
 }
 
 impl History {
@@ -74,7 +74,7 @@ impl History {
             self.cluster.pop_front();
         }
         self.cluster.push_back(point);
-        self.record_jobs(&sample, point.frontier);
+        self.record_jobs(&sample);
         self.latest = Some(Arc::new(sample));
     }
 
@@ -100,23 +100,16 @@ impl History {
         }
     }
 
-    fn record_jobs(&mut self, sample: &Sample, cluster_frontier: u64) {
-        let is_alone = sample.running().count() == 1;
+    fn record_jobs(&mut self, sample: &Sample) {
         let mut known = std::mem::take(&mut self.jobs);
         for status in sample.shown() {
             let mut job = known.remove(&status.id).unwrap_or_default();
             if let Some(credit) = sample.credit.iter().find(|credit| credit.account == status.id) {
                 job.credit = Some((sample.unix_ms, credit.clone()));
             }
-            // Banks count their tasks for free, but tell jobs apart only in an explanation.
-            let frontier = match status.verdict {
-                Some(_) => Some(0),
-                None if is_alone => Some(cluster_frontier),
-                None => job.credit.as_ref().map(|(_, credit)| tasks_in(credit)),
-            };
             if !job.has_ended {
                 let (unix_ms, finished) = (sample.unix_ms, status.tally.finished);
-                job.push(JobPoint { unix_ms, finished, frontier });
+                job.push(JobPoint { unix_ms, finished, unfinished: status.unfinished });
             }
             job.has_ended = status.verdict.is_some();
             self.jobs.insert(status.id, job);
@@ -149,16 +142,11 @@ fn finished_between(before: &Sample, after: &Sample) -> u64 {
     after.jobs.iter().map(since).sum()
 }
 
-fn tasks_in(credit: &Explanation) -> u64 {
-    let kinds = [HolderKind::Task, HolderKind::Queued].into_iter();
-    kinds.filter_map(|kind| credit.holding(kind)).map(|holding| holding.shares).sum()
-}
-
 #[test]
 fn a_week_long_job_keeps_few_points_spread_over_its_whole_life() {
     let (mut job, week_ms) = (Job::default(), 7 * 24 * 3600 * 1000);
     for unix_ms in (0..=week_ms).step_by(2000) {
-        job.push(JobPoint { unix_ms, finished: unix_ms, frontier: None });
+        job.push(JobPoint { unix_ms, finished: unix_ms, unfinished: 1 });
     }
     let times: Vec<_> = job.points.iter().map(|point| point.unix_ms).collect();
     assert!((JOB_POINTS / 2..=JOB_POINTS).contains(&times.len()), "{}", times.len());

@@ -1,9 +1,10 @@
-//! The latest sample, for Prometheus. Series are per bank, per type of task and per running job. Only a barred worker has its own.
+//! The latest sample, for Prometheus. Series are per bank, per type of task and per job. Only a barred worker has its own.
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
+use allback::pool;
 use allback::status::{BankStatus, JobStatus, Verdict, WorkerStatus};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, text};
@@ -11,10 +12,11 @@ use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
 
 use crate::Sample;
-use crate::sample::JOBS_SHOWN;
 
 /// Each series costs Prometheus memory, and a whole zone may be sick.
 const BARS_SHOWN: usize = 200;
+/// A job keeps the series of its cost for this long after its verdict, or no scrape would see its last value.
+const COST_SHOWN_MS: u64 = 10 * 60 * 1000;
 
 pub(crate) fn text(latest: Option<Arc<Sample>>) -> String {
     let (mut registry, mut text) = (Registry::default(), String::new());
@@ -69,6 +71,7 @@ const OF_JOB: &[Figure<JobStatus>] = &[
     (Counter, "job_tasks_finished", "Tasks finished, each once", |j| j.tally.finished),
     (Counter, "job_tasks_requeued", "Tasks reclaimed or retried", |j| j.tally.requeued),
     (Counter, "job_results", "Results that can be read", |j| j.results),
+    (Gauge, "job_tasks_unfinished", "Tasks that run or wait", |j| j.unfinished),
     (Gauge, "job_depth", "The depth of the deepest finished task", |j| j.tally.max_depth.into()),
 ];
 
@@ -94,7 +97,14 @@ impl Collector for Metrics {
         for (name, count) in cluster.banks.iter().flat_map(|bank| &bank.tasks_waiting) {
             *waiting.entry(name.clone()).or_default() += count;
         }
-        family(encoder, (Gauge, "tasks_waiting", "Tasks that wait for a worker"), "type", waiting)?;
+        let help = "Tasks that wait for a worker";
+        let mut gauge = encoder.encode_descriptor("tasks_waiting", help, None, Gauge)?;
+        for (listed, count) in &waiting {
+            let (name, pool) = pool::split(listed);
+            let mut labels = vec![("type", name.to_owned())];
+            labels.extend((pool != pool::DEFAULT).then(|| ("pool", pool.to_owned())));
+            gauge.encode_family(&labels)?.encode_gauge(&(*count as f64))?;
+        }
 
         let help = "A worker that is kept from a type of task";
         let mut barred = encoder.encode_descriptor("worker_barred", help, None, Gauge)?;
@@ -114,9 +124,19 @@ impl Collector for Metrics {
             ["running", "done", "cancelled", "failed", "suspended"].map(|s| (s.into(), count(s)));
         family(encoder, (Gauge, "jobs", "Jobs that are not deleted"), "state", states)?;
         for &(kind, name, help, of) in OF_JOB {
-            let running = self.0.running().take(JOBS_SHOWN);
+            let running = self.0.running();
             // Prometheus keeps the label `job` for itself.
             family(encoder, (kind, name, help), "name", running.map(|j| (j.name.clone(), of(j))))?;
+        }
+
+        let help = "The time of its runs times their slots, whether or not they counted";
+        let mut costs = encoder.encode_descriptor("job_slot_seconds", help, None, Counter)?;
+        let has_just_ended =
+            |job: &JobStatus| *unix_ms < job.submitted_unix_ms + job.elapsed_ms + COST_SHOWN_MS;
+        for job in jobs.iter().filter(|job| job.verdict.is_none() || has_just_ended(job)) {
+            let labels = [("name", job.name.clone())];
+            let mut series = costs.encode_family(&labels)?;
+            series.encode_counter::<[(&str, &str); 0], _, u64>(&job.slot_seconds, None)?;
         }
         Ok(())
     }

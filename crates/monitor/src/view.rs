@@ -83,6 +83,8 @@ fn job(status: &JobStatus, history: &History) -> Value {
         "state": verdict.map_or("running", Verdict::word),
         "reason": verdict.and_then(Verdict::reason),
         "tally": status.tally,
+        "unfinished": status.unfinished,
+        "slot_seconds": status.slot_seconds,
         "results": status.results,
         "elapsed_ms": status.elapsed_ms,
         "counters": Vec::from_iter(counters.take(COUNTERS_SHOWN)),

@@ -42,6 +42,8 @@ pub struct Commit<'a> {
     pub claimed: Vec<(Claim, Spawn<'a>)>,
     /// What the finished tasks counted and emitted.
     pub reports: Vec<Report>,
+    /// For how many microseconds of a slot each job has run since the last commit, whether or not those runs count.
+    pub slot_us: Vec<(JobId, u64)>,
     /// What unfinished tasks have made, for the bank to set aside.
     #[serde(borrow)]
     pub staged: Vec<Part<'a>>,
@@ -268,6 +270,9 @@ pub enum Request {
         earliest: Vec<JobId>,
         /// How many slots the task takes besides the first.
         extra_slots: u16,
+        /// For how long its client may be away, if the job is to end with that.
+        #[serde(default)]
+        patience_ms: Option<u64>,
     },
     /// Ends a job early.
     Cancel(JobId),

@@ -5,8 +5,9 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::count::Count;
+use crate::pool;
 
-/// Says which code may decode a task: a hash of its type's name, and of that type's shape and version.
+/// Says which code may decode a task: a hash of its type's name, and of that type's shape, version and [pool].
 ///
 /// The top 16 bits depend on the name alone, so that a bank can tell people of types that differ
 /// only in shape. The lowest bit marks a continuation, and the 47 between depend on everything.
@@ -16,6 +17,9 @@ pub struct Kind(#[serde(with = "postcard::fixint::le")] pub u64);
 
 /// The one type that stands for all those of programs that travel with their jobs.
 pub const SHIPPED: &str = "shipped program";
+
+/// The shape of a task in JSON. That names its own fields, so its type may read it in any shape.
+pub const JSON: &str = "\0JSON";
 
 const NAME_BITS: u64 = 0xffff << 48;
 const HAS_RESULTS: u64 = 1;
@@ -32,14 +36,29 @@ impl Kind {
         Kind::new(name, "")
     }
 
-    /// The kind of a first task in JSON. That names its own fields, so any shape may read it.
+    /// The kind of a task in [`JSON`].
     pub const fn of_json(name: &str) -> Kind {
-        Kind::new(name, "\0JSON")
+        Kind::new(name, JSON)
     }
 
-    /// The kind of a first task in JSON that only this shape may read. It is known only in deliveries.
+    /// The kind of a task in JSON that only this shape may read. It is known only in deliveries.
     pub const fn in_json(self) -> Kind {
-        Kind(self.0 & NAME_BITS | hash(self.0, "\0JSON") & !NAME_BITS & !HAS_RESULTS)
+        self.varied(JSON)
+    }
+
+    /// The same type, for the workers of one pool.
+    pub fn in_pool(self, pool: &str) -> Kind {
+        if pool == pool::DEFAULT { self } else { self.varied(pool) }
+    }
+
+    /// Whether it is that of [`SHIPPED`], in the pool that it is `listed` with.
+    pub fn is_shipped(self, listed: &str) -> bool {
+        self == Kind::of(SHIPPED).in_pool(pool::split(listed).1)
+    }
+
+    const fn varied(self, by: &str) -> Kind {
+        let kept = NAME_BITS | HAS_RESULTS;
+        Kind(self.0 & kept | hash(self.0 & !HAS_RESULTS, by) & !kept)
     }
 
     /// The same type, in a payload that is a [`Continuation`](crate::scope::Continuation).
@@ -87,7 +106,7 @@ impl fmt::Display for Kind {
 }
 
 /// Some task types, with their names.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TaskTypes(Vec<(Kind, String)>);
 
 impl TaskTypes {
@@ -97,10 +116,25 @@ impl TaskTypes {
         self.0.binary_search_by_key(&kind.without_results(), |(kind, _)| *kind).is_ok()
     }
 
-    /// If `kind` is that of a first task [in JSON](Kind::of_json), the kind of the type that reads it here.
+    /// If `kind` is that of a task [in JSON](Kind::of_json), the kind of the type that reads it here.
     pub fn reader_of_json(&self, kind: Kind) -> Option<Kind> {
-        let (_, name) = self.iter().find(|&(it, name)| it == kind && it == Kind::of_json(name))?;
-        self.iter().find(|&(other, its_name)| its_name == name && other != kind).map(|it| it.0)
+        let (json, listed) = self.iter().find(|&(it, _)| it == kind.without_results())?;
+        let (name, pool) = pool::split(listed);
+        (json == Kind::of_json(name).in_pool(pool)).then_some(())?;
+        let (reader, _) =
+            self.iter().find(|&(other, its_name)| its_name == listed && other != json)?;
+        Some(Kind(reader.0 | kind.0 & HAS_RESULTS))
+    }
+
+    /// The pool of a task that was delivered with this `kind`.
+    pub fn pool_of(&self, kind: Kind) -> &str {
+        let own = self.iter().find(|(it, _)| [*it, it.in_json()].contains(&kind.without_results()));
+        own.map_or(pool::DEFAULT, |(_, listed)| pool::split(listed).1)
+    }
+
+    /// The kinds of those in the default pool.
+    pub fn unpooled(&self) -> impl Iterator<Item = Kind> {
+        self.iter().filter(|(_, listed)| pool::split(listed).1 == pool::DEFAULT).map(|it| it.0)
     }
 
     /// Each type, in order of kind.
@@ -114,17 +148,17 @@ impl TaskTypes {
     }
 }
 
-impl<'a> FromIterator<(Kind, &'a str)> for TaskTypes {
-    fn from_iter<I: IntoIterator<Item = (Kind, &'a str)>>(types: I) -> Self {
+impl<S: Into<String>> FromIterator<(Kind, S)> for TaskTypes {
+    fn from_iter<I: IntoIterator<Item = (Kind, S)>>(types: I) -> Self {
         let types: std::collections::BTreeMap<_, _> = types.into_iter().collect();
         TaskTypes(types.into_iter().map(|(kind, name)| (kind, name.into())).collect())
     }
 }
 
-/// Tasks that wait because no worker knows their type in their shape and version.
+/// Tasks that wait because no worker knows their type in their shape, version and pool.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Unmatched {
-    /// The type's name, if anyone has told the bank.
+    /// The type's name, if anyone has told the bank. That of any pool follows, as in `score (pool gpu)`.
     pub name: Option<String>,
     /// Its fingerprint, which a worker logs for each of its types as it starts.
     pub fingerprint: String,
@@ -132,22 +166,62 @@ pub struct Unmatched {
     pub tasks: u64,
     /// The other fingerprints that go by that name, each with someone who has it.
     pub others: Vec<(String, String)>,
+    /// The other pools whose workers have a type of that name.
+    pub pools: Vec<String>,
+}
+
+impl Unmatched {
+    /// What an operator can do about it.
+    pub(crate) fn advice(&self) -> String {
+        let (name, pool) = pool::split(self.name.as_deref().unwrap_or_default());
+        let flag = if pool == pool::DEFAULT { String::new() } else { format!(" --pool {pool}") };
+        if name == SHIPPED {
+            return format!(
+                "start one with `allback worker --allow-programs{flag}`, or run `allback cancel JOB`"
+            );
+        }
+        let with = if flag.is_empty() { flag } else { format!(" and has{flag}") };
+        format!(
+            "start a worker that matches{with}, or run `allback cancel JOB`, or for an object's \
+             clean-up `allback write-off clean-ups {}`",
+            self.fingerprint
+        )
+    }
 }
 
 impl fmt::Display for Unmatched {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Unmatched { name, fingerprint, tasks, others } = self;
+        let Unmatched { name, fingerprint, tasks, others, pools } = self;
         let (name, verb) =
             (name.as_deref().unwrap_or("?"), if *tasks == 1 { "waits" } else { "wait" });
+        let (name, pool) = pool::split(name);
         write!(f, "{} of type `{name}` ({fingerprint}) {verb}: ", Count(*tasks, "task"))?;
+        let has_pools = pool != pool::DEFAULT || !pools.is_empty();
+        let there = if has_pools { format!(" in the pool `{pool}`") } else { String::new() };
         if others.is_empty() {
-            f.write_str("no worker knows that type")?;
+            write!(f, "no worker{there} knows that type")?;
+            if !pools.is_empty() {
+                write!(f, ", only those in `{}`", pools.join("`, `"))?;
+            }
         } else {
-            f.write_str("the workers have it in another shape or version")?;
+            write!(f, "the workers{there} have it in another shape or version")?;
             others.iter().try_for_each(|(other, who)| write!(f, ", {other} on {who}"))?;
         }
         Ok(())
     }
+}
+
+#[test]
+fn a_task_in_json_finds_the_reader_of_its_own_pool_even_as_a_continuation() {
+    let (json, own) = (Kind::of_json("score"), Kind::new("score", "{ goal }"));
+    let listed = |pool| [json, own].map(|it| (it.in_pool(pool), pool::join("score", pool)));
+    let types = TaskTypes::from_iter([pool::DEFAULT, "gpu"].into_iter().flat_map(listed));
+    let (json, own) = (json.in_pool("gpu"), own.in_pool("gpu"));
+    assert_eq!(types.reader_of_json(json.with_results()), Some(own.with_results()));
+    assert_eq!(
+        (types.reader_of_json(own), types.pool_of(own.with_results().in_json())),
+        (None, "gpu")
+    );
 }
 
 #[test]

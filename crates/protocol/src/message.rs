@@ -512,6 +512,8 @@ pub enum Query {
     Waits(AccountId),
     /// Whether a job has anything at this bank that may go on by itself.
     IsBusyWith(JobId),
+    /// Waits for a job's verdict. While this is open, the client with which the job is to end is there.
+    Attend(JobId),
     /// Who at this bank holds an account's credit.
     Explain(AccountId),
     /// The best offer so far to one of a job's bounds, as a page of one result or none.

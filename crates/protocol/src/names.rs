@@ -107,6 +107,7 @@ impl Query {
             JobNamed(name) => Some(Matter::of(name)),
             Query::CutPage { bank, .. } => Some(Matter::Jobs(*bank)),
             Job { job, .. }
+            | Query::Attend(job)
             | Outputs { job, .. }
             | Best { job, .. }
             | Lemmas { job, .. }

@@ -64,6 +64,7 @@ impl Role {
             + flushed.len()
             + erred.len()
             + commit.successes.len()
+            + commit.slot_us.len()
             + commit.replaceable.len();
         let moved = given_up.len() + passed.len() + hindrances.len() + commit.disowned.len();
         let tasks = made + ended + moved + commit.summary.as_ref().map_or(0, |it| it.stocks.len());

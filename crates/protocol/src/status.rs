@@ -71,6 +71,12 @@ pub struct JobStatus {
     pub submitted_unix_ms: u64,
     /// How long it has been running, or how long it took until its verdict.
     pub elapsed_ms: u64,
+    /// What it has cost: the time of each run, times its slots, whether or not the run counted.
+    ///
+    /// Runs that were cancelled add to it until they return, which may be after the verdict.
+    pub slot_seconds: f64,
+    /// How many of its tasks run or wait, as of about a second ago. It is 0 only once there is a verdict.
+    pub unfinished: u64,
     /// The runtime's counts.
     pub tally: Tally,
     /// The tasks' own counts.

@@ -329,15 +329,7 @@ impl Wait {
             Need::AnyWorker => {
                 format!("start one with {WORKER}, unless Slurm has been asked for one")
             }
-            Need::Worker(tasks) if tasks.name.as_deref() == Some(crate::kind::SHIPPED) => {
-                "start one with `allback worker --allow-programs`, or run `allback cancel JOB`"
-                    .into()
-            }
-            Need::Worker(tasks) => format!(
-                "start a worker that matches, or run `allback cancel JOB`, or for an object's \
-                 clean-up `allback write-off clean-ups {}`",
-                tasks.fingerprint
-            ),
+            Need::Worker(tasks) => tasks.advice(),
             Need::LargerWorker { .. } => {
                 "start a worker with that many --slots and that much --task-memory, or run \
                  `allback cancel JOB`"

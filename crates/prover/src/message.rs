@@ -68,6 +68,7 @@ pub(crate) struct Child<'a> {
     pub priority: f64,
     pub place: Place,
     pub slots: u32,
+    pub pool: Option<&'a str>,
     pub arguments: &'a [u8],
 }
 
@@ -184,24 +185,30 @@ pub(crate) fn parse(line: &[u8]) -> Result<Message<'_>, Problem> {
     })
 }
 
-fn child<'a>(word: &'a str, options: &[&str], arguments: &'a [u8]) -> Result<Child<'a>, Problem> {
+fn child<'a>(
+    word: &'a str,
+    options: &[&'a str],
+    arguments: &'a [u8],
+) -> Result<Child<'a>, Problem> {
     let (mut tables, mut priority, mut place, mut slots) = (Vec::new(), 0.0, Place::Anywhere, 1);
+    let mut pool = None;
     for option in options {
         match option.split_once('=') {
             Some(("tables", list)) => tables = numbers(list)?,
+            Some(("pool", word)) => pool = Some(word),
             Some(("priority", word)) => priority = number(word)?,
             Some(("slots", word)) => slots = number(word)?,
             Some(("key", word)) => place = Place::Key(number(word)?),
             _ => return Err(format!("there is no option `{option}`")),
         }
     }
-    Ok(Child { name: name(word)?, tables, priority, place, slots, arguments })
+    Ok(Child { name: name(word)?, tables, priority, place, slots, pool, arguments })
 }
 
 fn wait<'a>(
     key: &'a str,
     name: &'a str,
-    options: &[&str],
+    options: &[&'a str],
     arguments: &'a [u8],
 ) -> Result<Message<'a>, Problem> {
     let (mut role, mut others) = (Role::Plain, Vec::new());
@@ -434,6 +441,7 @@ mod tests {
             priority: -3.5,
             place: Place::Key(7),
             slots: 1,
+            pool: None,
             arguments: b" a : \xff ",
         };
         assert_eq!(

@@ -26,6 +26,7 @@ mod claim;
 mod copy;
 mod copy_writer;
 mod direct;
+mod download;
 mod drive;
 mod ebb;
 mod errands;
@@ -68,6 +69,7 @@ mod wire;
 mod writer;
 
 pub use cache::{Counted, Lent, Mapped, MemoryPool, Reader, memory_pools, private_bytes};
+pub use download::{Download, Piece};
 pub use ebb::release_memory;
 pub use errands::MoveError;
 pub use error::StoreError;

@@ -85,6 +85,12 @@ impl Store {
 }
 
 impl Shape {
+    /// Has the tables from position `first` on listed again, unless they are. A question that fails is not put back.
+    pub fn relist_from(&mut self, first: usize) {
+        let contains_any = |&at: &usize| self.tables[at].1.nesting > 0;
+        self.unlisted = (first..self.tables.len()).filter(contains_any).collect();
+    }
+
     pub fn position(&mut self, table: TableId, extent: Extent) -> usize {
         let at = *self.positions.entry(table).or_insert_with(|| {
             self.unlisted.extend((extent.nesting > 0).then_some(self.tables.len()));

@@ -123,8 +123,19 @@ async fn fetch_batches(node: Arc<StoreState>, table: TableId, len: u64) {
     }
 }
 
-/// Gets every one of `ranges`: from this node's disk, or else from any saved copy.
+/// Like [`fetch_once`], and keeps the parts for the next reader.
 pub(crate) async fn fetch(
+    node: &StoreState,
+    (table, len): (TableId, u64),
+    ranges: &[Range<usize>],
+) -> Result<Vec<Part>, StoreError> {
+    let parts = fetch_once(node, (table, len), ranges).await?;
+    parts.iter().for_each(|part| node.cache.keep_part(table, part.clone()));
+    Ok(parts)
+}
+
+/// Gets every one of `ranges`: from this node's disk, or else from any saved copy.
+pub(crate) async fn fetch_once(
     node: &StoreState,
     (table, len): (TableId, u64),
     ranges: &[Range<usize>],
@@ -150,7 +161,6 @@ pub(crate) async fn fetch(
             failures.rest(node).await;
         }
     }
-    parts.iter().for_each(|part| node.cache.keep_part(table, part.clone()));
     Ok(parts)
 }
 

@@ -155,10 +155,12 @@ impl Borrower {
     }
 
     /// Lets go of the speculations that have ended, and returns those that were on loan.
-    pub fn return_ended(&mut self, tasks: &mut Tasks, fleet: &mut Fleet, me: WorkerId) {
+    pub fn return_ended(&mut self, tasks: &mut Tasks, fleet: &mut Fleet, me: WorkerId, now: Time) {
+        let mut unreturned = Vec::new();
         for Ended { mut speculation, claimed, unsaved_tables } in tasks.speculating().take_ended() {
             let (Cover::Loan { id, owner, .. }, Some(claimed)) = (speculation.cover, claimed)
             else {
+                unreturned.push((speculation.label.job, speculation.cost));
                 continue;
             };
             let claim = |serial: &u64| Claim { borrower: me, serial: *serial };
@@ -167,6 +169,7 @@ impl Borrower {
                 epoch: speculation.epoch,
                 unsaved_tables,
                 reports: speculation.changes.take_reports(),
+                slot_us: speculation.cost.as_micros() as u64,
                 sent: speculation.changes.sent.iter().map(Sent::spawn).collect(),
                 claimed: claimed
                     .iter()
@@ -181,8 +184,11 @@ impl Borrower {
             // A return that waited long for shares is past its owner's patience anyway.
             if self.recent.contains_key(&id) {
                 self.send_back(fleet, owner, back);
+            } else {
+                unreturned.push((speculation.label.job, speculation.cost));
             }
         }
+        unreturned.into_iter().for_each(|(job, cost)| tasks.meter.add(job, cost, now));
     }
 
     pub fn handle_timeout(&mut self, fleet: &mut Fleet, now: Time) {

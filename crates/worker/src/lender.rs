@@ -240,6 +240,8 @@ impl Lender {
             return Vec::new();
         }
         self.owned.remove(&loan);
+        let job = tasks[at].call.label.job;
+        tasks.meter.add(job, Duration::from_micros(back.slot_us), now);
         if !stays_within(&back, &tasks[at].call, floor) {
             // A loan has only one return, so asking again would not help, and the borrower did no wrong.
             self.taken_back.expired += 1;

@@ -58,6 +58,8 @@ pub(crate) struct Speculation {
     pub awaited: Option<Awaited>,
     /// What a speculation on loan has lent on.
     pub lent: Vec<(LoanId, WorkerId, Sent)>,
+    /// The slot time of the runs that have ended while it was on loan, for its return.
+    pub cost: std::time::Duration,
 }
 
 /// Whose shares keep a speculation's job and tables.
@@ -150,6 +152,7 @@ impl Speculation {
             changes,
             awaited,
             lent,
+            cost: Default::default(),
         }
     }
 

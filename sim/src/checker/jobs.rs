@@ -1,5 +1,7 @@
 //! The record of each job: which tasks ran, what was asked of it, and how it ended.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use allback_protocol::link::Time;
@@ -8,6 +10,7 @@ use allback_protocol::task::Output;
 use allback_protocol::{JobId, WorkerId, codec};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::costs::Usage;
 use super::{Checker, Trust, VERDICT_LIMIT};
 use crate::TaskNo;
 use crate::program::{ResultName, mark};
@@ -29,6 +32,7 @@ pub(super) struct Job {
     busy_until: Time,
     was_cancelled: bool,
     was_suspended: bool,
+    ends_with_client: bool,
     was_deleted: bool,
     verdict: Option<Verdict>,
     announced_at: Time,
@@ -37,7 +41,11 @@ pub(super) struct Job {
     /// Whether the premise of its search's race may have failed before a task cancelled that scope.
     pub may_be_refuted: bool,
     /// Once it is done: the tasks of cancelled scopes, which it does not wait for.
-    optional: FxHashSet<TaskNo>,
+    pub optional: FxHashSet<TaskNo>,
+    pub usage: Rc<RefCell<Usage>>,
+    /// That of the jobs which it was resumed from.
+    pub earlier_usage: Vec<Rc<RefCell<Usage>>>,
+    pub last_read: Option<JobStatus>,
 }
 
 pub(crate) fn job_name(root: TaskNo) -> String {
@@ -193,6 +201,10 @@ impl Checker {
         self.job(job).was_cancelled = true;
     }
 
+    pub fn ends_with_client(&mut self, job: JobId) {
+        self.job(job).ends_with_client = true;
+    }
+
     pub fn suspending(&mut self, job: JobId) {
         self.job(job).was_suspended = true;
     }
@@ -207,6 +219,8 @@ impl Checker {
         let past = (completed.clone(), stumbles.clone(), *may_be_refuted);
         let job = self.job(new);
         (job.completed, job.stumbles, job.may_be_refuted) = past;
+        let Job { usage, earlier_usage, .. } = self.job(old);
+        self.job(new).earlier_usage = earlier_usage.iter().chain([&*usage]).cloned().collect();
     }
 
     pub fn deleting(&mut self, job: JobId) {
@@ -242,6 +256,7 @@ impl Checker {
         if self.trust < if is_done { Trust::Done } else { Trust::Everything } {
             return;
         }
+        self.check_cost(root, status);
         let tasks = self.program.tree(root);
         let unscoped = tasks.iter().filter(|&&task| self.program.scope_of(task).is_none());
         let mut expected: Vec<_> = unscoped.flat_map(|&task| self.program.results(task)).collect();
@@ -301,6 +316,11 @@ impl Checker {
             {
                 self.report.failed += 1;
                 self.report.over_limit += 1;
+            }
+            Verdict::Failed { reason } if reason.contains("has been gone") => {
+                let is_fair = job.ends_with_client && self.report.faults > 0;
+                assert!(is_fair, "P6: job {id} failed without cause: {reason}");
+                self.report.failed += 1;
             }
             Verdict::Failed { reason } if reason.contains("lost with bank") => {
                 assert!(

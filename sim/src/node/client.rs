@@ -15,7 +15,6 @@ use allback_worker::Outcome;
 use super::{Identity, Table};
 use crate::checker::bounds::bound;
 use crate::checker::{Hold, job_name};
-use crate::program::kind_of;
 use crate::{Mission, ms};
 
 /// A mission, and what its client has written down about it.
@@ -113,6 +112,9 @@ impl Identity {
         }
 
         let asked_at = self.shared.now();
+        if mission.patience.is_some() {
+            self.ask(Query::Attend(job)).await;
+        }
         let mut outputs = Vec::new();
         if mission.streams {
             outputs = self.outputs(job).await?;
@@ -157,9 +159,10 @@ impl Identity {
     async fn submit(&self, mission: &Mission, tables: &[Table]) -> Option<JobId> {
         self.shared.checker().submitting(mission.root);
         let request = Request::Submit {
+            patience_ms: mission.patience.map(|it| it.as_millis() as u64),
             name: job_name(mission.root),
             type_name: "task".into(),
-            kind: kind_of(mission.root),
+            kind: self.shared.kind_of(mission.root),
             tables: tables.iter().map(|table| table.handle.table()).collect(),
             // Its tables have no bytes, so they are all alike.
             likeness: Some(Default::default()),
@@ -173,6 +176,7 @@ impl Identity {
         match self.request_of_home(request, tables).await.1 {
             Outcome::Job(job) => {
                 self.shared.checker().submitted(mission.root, job);
+                mission.patience.inspect(|_| self.shared.checker().ends_with_client(job));
                 Some(job)
             }
             other => {

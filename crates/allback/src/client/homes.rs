@@ -171,3 +171,15 @@ pub(super) fn until_at_home<T>(mut attempt: impl FnMut() -> Result<T, Error>) ->
         }
     }
 }
+
+/// The same for an attempt that needs no thread to wait.
+pub(super) async fn reach_home<T, F: Future<Output = Result<T, Error>>>(
+    attempt: impl Fn() -> F,
+) -> Result<T, Error> {
+    loop {
+        match attempt().await {
+            Err(Error::Refused(Refusal::Elsewhere(_))) => tokio::time::sleep(IN_TRANSIT).await,
+            result => return result,
+        }
+    }
+}

@@ -70,11 +70,16 @@ impl<T> Lemma<T> {
 #[derive(Clone)]
 pub struct Unread {
     job: Job,
-    output: Output,
+    pub(super) output: Output,
     tables: Arc<ResultTables>,
 }
 
 impl Unread {
+    pub(super) fn page(job: &Job, page: Vec<Output>) -> Vec<Unread> {
+        let unread = |(output, tables)| Unread { job: job.clone(), output, tables };
+        ResultTables::share_out(page).into_iter().map(unread).collect()
+    }
+
     /// Whether reading it waits for the cluster.
     pub fn has_tables(&self) -> bool {
         !self.output.tables.is_empty()
@@ -112,6 +117,8 @@ impl Job {
             verdict,
             submitted_unix_ms,
             elapsed_ms,
+            slot_seconds: 0.0,
+            unfinished: 1,
             tally,
             counters,
             bounds,
@@ -241,13 +248,12 @@ impl Job {
         is_wanted: F,
     ) -> impl Iterator<Item = Result<Unread, Error>> + use<F> {
         let (job, id) = (self.clone(), self.id);
-        let open = |answer| match answer {
-            Answer::Outputs(page) => Some(ResultTables::share_out(page)),
+        let open = move |answer| match answer {
+            Answer::Outputs(page) => Some(Unread::page(&job, page)),
             _ => None,
         };
         let query = move |from| Query::Outputs { job: id, from };
         read_pages(self.client.clone(), query, open, is_wanted)
-            .map(move |it| it.map(|(output, tables)| Unread { job: job.clone(), output, tables }))
     }
 
     /// Like [`Job::results`], for a program that does not know their type. Numbers that such a value cannot
@@ -313,7 +319,7 @@ impl Job {
         one_job(answer).inspect(|status| self.latest.lock().clone_from(status))
     }
 
-    fn best_offer(&self, name: &str) -> Result<Option<Best<Output>>, Error> {
+    pub(super) fn best_offer(&self, name: &str) -> Result<Option<Best<Output>>, Error> {
         crate::error::check_name(name)?;
         match self.client.ask(Query::Best { job: self.id, name: name.into() })? {
             Answer::Outputs(mut page) => Ok(page
@@ -334,7 +340,11 @@ impl Job {
         payload::decode_result(payload, handles)
     }
 
-    fn keep_all(&self, identity: &Arc<Identity>, tables: &[TableId]) -> Result<Handles, Error> {
+    pub(super) fn keep_all(
+        &self,
+        identity: &Arc<Identity>,
+        tables: &[TableId],
+    ) -> Result<Handles, Error> {
         self.client.0.takings.fetch_add(1, Relaxed);
         let mut handles = Handles::new();
         for some in tables.chunks(MAX_REQUESTS) {
@@ -394,7 +404,7 @@ impl Job {
 fn read_pages<T>(
     client: Client,
     query: impl Fn(u64) -> Query,
-    open: fn(Answer) -> Option<Vec<T>>,
+    open: impl Fn(Answer) -> Option<Vec<T>>,
     is_wanted: impl Fn() -> bool,
 ) -> impl Iterator<Item = Result<T, Error>> {
     let mut read = Some(0);
@@ -410,7 +420,7 @@ fn read_pages<T>(
             }
             None
         })?;
-        match answer.map(open) {
+        match answer.map(&open) {
             Ok(Some(page)) if page.is_empty() => None,
             Ok(Some(page)) => {
                 read = Some(from + page.len() as u64);

@@ -1,6 +1,8 @@
 //! Submits jobs, and watches them and the cluster.
 
+mod awaited;
 mod background;
+mod download;
 mod drain;
 mod homes;
 mod job;
@@ -11,6 +13,7 @@ mod removal;
 mod result_tables;
 mod resume;
 mod room;
+mod run;
 mod submission;
 mod succession;
 mod suspend;
@@ -19,8 +22,8 @@ mod watch;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use allback_net::Security;
@@ -32,26 +35,31 @@ use allback_protocol::message::{Answer, Query};
 use allback_protocol::names::Matter;
 use allback_protocol::status::JobStatus;
 use allback_protocol::tables::Likeness;
-use allback_protocol::task::Kind;
 use allback_protocol::{BankId, JobId, codec};
 use allback_store::{Mapped, Nested, Reader};
 use allback_worker::{Handle, Handles, Outcome};
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::sync::watch::Sender as Watched;
 use tokio::time::timeout;
 
+pub use self::awaited::Awaited;
 use self::background::Background;
-use self::homes::{Homes, until_at_home};
+pub use self::download::Downloaded;
+use self::homes::{Homes, reach_home, until_at_home};
 pub use self::job::{Best, Job, Lemma, Unread};
 pub use self::resume::ResumeOptions;
 use self::room::until_it_has_room;
+pub use self::run::RunOutcome;
 use self::submission::Submissions;
 use self::succession::Succession;
 pub use self::suspend::JobCopy;
 use self::turns::{Subject, Turns};
 use crate::error::check_name;
 use crate::node::{Banks, Identity, NewTable};
-use crate::{ClientOptions, Error, TableBytes, TableRef, TableWriter, Task, payload, shape};
+use crate::{
+    ClientOptions, DynamicTask, Error, TableBytes, TableRef, TableWriter, Task, payload, shape,
+};
 
 /// How long the home of a fresh name has to answer, before another name is drawn. It rises, for slow networks.
 const FIRST_PATIENCE: Duration = Duration::from_millis(300);
@@ -62,20 +70,22 @@ const FIRST_PATIENCE: Duration = Duration::from_millis(300);
 /// it. Its own table references do not, and also end if the cluster does not hear from it for a
 /// few seconds: see [`Error::Fenced`].
 #[derive(Clone)]
-pub struct Client(Arc<ClientState>, OnFailure);
+pub struct Client(Arc<ClientState>, Manner);
 
-/// What the jobs that a client submits do with a task that is given up.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum OnFailure {
-    Fail,
-    Park,
+/// How a client submits jobs.
+#[derive(Clone, Copy, Default)]
+struct Manner {
+    /// Whether a task that is given up waits for a retry, or else fails its job.
+    parks: bool,
+    /// For how long the client may be away, if its jobs are to end with it.
+    patience: Option<Duration>,
 }
 
 struct ClientState {
     /// Made when first needed: a client that uses no table needs no identity.
     succession: Mutex<Option<Succession>>,
     /// Set only while `succession` is locked.
-    has_left: AtomicBool,
+    has_left: Watched<bool>,
     banks: Banks,
     homes: Homes,
     turns: Turns,
@@ -121,7 +131,7 @@ impl Client {
                 security,
                 background,
             }),
-            OnFailure::Fail,
+            Manner::default(),
         ))
     }
 
@@ -139,7 +149,7 @@ impl Client {
     /// The same client, but a job that it submits [parks](JobStatus::parked) each task that is given up, and
     /// goes on with the rest. It cannot be done until those are [retried](Job::retry).
     pub fn parking_failures(&self) -> Client {
-        Client(self.0.clone(), OnFailure::Park)
+        Client(self.0.clone(), Manner { parks: true, ..self.1 })
     }
 
     /// Starts a job with `task` as its first task. When this returns, the job is saved.
@@ -163,16 +173,24 @@ impl Client {
 
     /// Like [`Client::submit`], for a task type that this program knows only by name.
     pub fn submit_json(&self, name: &str, type_name: &str, json: &str) -> Result<Job, Error> {
-        serde_json::from_str::<serde::de::IgnoredAny>(json).map_err(payload::encoding)?;
-        payload::check_size(json.as_bytes(), &Handles::new())?;
-        let task = (type_name, Kind::of_json(type_name), 0);
-        self.submit_encoded(name, task, json.as_bytes(), (Handles::new(), None), false, new_call()?)
+        self.submit(name, &DynamicTask::json(type_name, json))
     }
 
     /// Whether some live worker could run `task` now: one that has its type, in this shape.
     pub fn can_run<T: Task>(&self, task: &T) -> Result<bool, Error> {
         let query = Query::CanRun(shape::type_of(task)?.1);
         self.any_bank_says(query, |answer| matches!(answer, Answer::CanRun(true)))
+    }
+
+    /// Whether some live worker could run the `other` task, and none `task`. That is never said while a bank is
+    /// silent, since the workers for `task` may be its own.
+    #[doc(hidden)]
+    pub fn can_run_only<T: Task, U: Task>(&self, other: &T, task: &U) -> Result<bool, Error> {
+        if self.can_run(task)? || !self.can_run(other)? {
+            return Ok(false);
+        }
+        let answers = self.query_every_bank(Query::CanRun(shape::type_of(task)?.1))?;
+        Ok(answers.iter().all(|(_, answer)| matches!(answer, Some(Answer::CanRun(false)))))
     }
 
     /// The job that was submitted under `name`, by any client.
@@ -318,7 +336,7 @@ impl Client {
     /// with [`Error::Fenced`], while jobs and the cluster can still be watched.
     pub fn leave(&self) {
         let mut succession = self.0.succession.lock();
-        self.0.has_left.store(true, Relaxed);
+        self.0.has_left.send_replace(true);
         *succession = None;
     }
 
@@ -350,11 +368,46 @@ impl Client {
         keeps_lemmas: bool,
         call: u64,
     ) -> Result<Job, Error> {
+        self.0.background.wait(self.prepare_submission(name, task, keeps_lemmas, call)?)
+    }
+
+    /// The part of that which blocks. The future does the rest, which waits for the name's home.
+    #[doc(hidden)]
+    pub fn prepare_submission<T: Task>(
+        &self,
+        name: &str,
+        task: &T,
+        keeps_lemmas: bool,
+        call: u64,
+    ) -> Result<impl Future<Output = Result<Job, Error>> + Send + use<T>, Error> {
         let (payload, tables) = payload::encode_first_task(task)?;
         let (type_name, kind) = shape::type_of(task)?;
-        let first = (type_name, kind, crate::task::extra_slots(task)?);
-        let likeness = self.likeness_of(task, &tables)?;
-        self.submit_encoded(name, first, &payload, (tables, likeness), keeps_lemmas, call)
+        check_name(name).and(check_name(&type_name))?;
+        let request = Request::Submit {
+            name: name.into(),
+            type_name: type_name.into(),
+            kind,
+            tables: tables.iter().map(Handle::table).collect(),
+            extra_slots: crate::task::extra_slots(task)?,
+            likeness: self.likeness_of(task, &tables)?,
+            payload,
+            keeps_lemmas,
+            parks: self.1.parks,
+            call: Some(call),
+            earliest: Vec::new(),
+            patience_ms: self.1.patience.map(|it| it.as_millis().try_into().unwrap_or(u64::MAX)),
+        };
+        // Here, since getting an identity may wait for the thread that the future runs on.
+        let identity = request.needs_identity().then(|| self.identity()).transpose()?;
+        let (client, name) = (self.clone(), name.to_owned());
+        Ok(async move {
+            let send = || client.send_submission(call, &request, &tables, identity.as_ref());
+            let result = until_it_has_room(send).await;
+            client.0.submissions.note_end(call, &result);
+            let id = result?;
+            run::attend(&client, id);
+            Ok(Job::submitted(&client, id, &name))
+        })
     }
 
     /// That of a first task's tables, or of the whole of a shipped task.
@@ -373,53 +426,23 @@ impl Client {
         }))
     }
 
-    fn submit_encoded(
-        &self,
-        name: &str,
-        (type_name, kind, extra_slots): (&str, Kind, u16),
-        payload: &[u8],
-        (tables, likeness): (Handles, Option<Likeness>),
-        keeps_lemmas: bool,
-        call: u64,
-    ) -> Result<Job, Error> {
-        check_name(name).and(check_name(type_name))?;
-        let (type_name, payload) = (type_name.into(), payload.into());
-        let ids = tables.iter().map(Handle::table).collect();
-        let request = Request::Submit {
-            name: name.into(),
-            type_name,
-            kind,
-            tables: ids,
-            likeness,
-            payload,
-            keeps_lemmas,
-            parks: self.1 == OnFailure::Park,
-            call: Some(call),
-            earliest: Vec::new(),
-            extra_slots,
-        };
-        let result = until_it_has_room(|| self.send_submission(call, &request, &tables));
-        self.0.submissions.note_end(call, &result);
-        Ok(Job::submitted(self, result?, name))
-    }
-
     fn request(&self, request: Request, tables: Handles) -> Result<Outcome, Error> {
-        until_it_has_room(|| self.request_once(request.clone(), tables.clone()))
+        self.0.background.wait(until_it_has_room(|| self.request_once(&request, &tables)))
     }
 
     /// Every request is harmless to repeat, but one that names tables cannot outlive its identity.
-    fn request_once(&self, request: Request, tables: Handles) -> Result<Outcome, Error> {
-        if let Some(matter) = request.matter().filter(|_| request.needs_identity()) {
-            return self.once(|identity| {
-                until_at_home(|| {
-                    let located = self.locate(matter.clone())?;
-                    let outcome = identity.request(forward(located, &request)?, tables.clone())?;
-                    self.await_witness(located.0, &matter).and(Ok(outcome))
-                })
-            });
+    async fn request_once(&self, request: &Request, tables: &Handles) -> Result<Outcome, Error> {
+        if let Some(matter) = &request.matter().filter(|_| request.needs_identity()) {
+            let identity = &self.identity()?;
+            let attempt = || async move {
+                let located = self.0.homes.locate(matter.clone()).await?;
+                let outcome = identity.send(forward(located, request)?, tables.clone()).await?;
+                self.await_witness(located.0, matter).await.and(Ok(outcome))
+            };
+            return self.explain_fence(reach_home(attempt).await);
         }
         self.check_may_change()?;
-        match self.ask(Query::Request(request.into()))? {
+        match self.0.homes.ask(Query::Request(request.clone().into())).await? {
             Answer::Reply(Reply::Ok) => Ok(Outcome::Ok),
             Answer::Reply(Reply::Job(job)) => Ok(Outcome::Job(job)),
             Answer::Reply(Reply::Resumption(progress)) => Ok(Outcome::Resumption(progress)),
@@ -428,14 +451,14 @@ impl Client {
     }
 
     /// Waits until a write-off of `home` would list a name that it has just taken.
-    fn await_witness(&self, home: BankId, matter: &Matter) -> Result<(), Error> {
+    async fn await_witness(&self, home: BankId, matter: &Matter) -> Result<(), Error> {
         if home == BankId::FIRST || !matches!(matter, Matter::Name(_)) {
             return Ok(());
         }
-        match self.0.background.wait(self.0.homes.ask_at(home, Query::Witnessed(matter.clone()))) {
+        match self.0.homes.ask_at(home, Query::Witnessed(matter.clone())).await {
             // The request has been served. It is made again at the next home only if that was lost.
             Err(elsewhere @ Error::Refused(Refusal::Elsewhere(_))) => {
-                match self.membership()?.removals.get(&home) {
+                match removal::membership(&self.0.banks).await?.removals.get(&home) {
                     Some(removal) if removal.is_loss() => Err(elsewhere),
                     _ => Ok(()),
                 }
@@ -447,7 +470,11 @@ impl Client {
     /// Makes a call that cannot outlive its identity. If that ends because the cluster is no longer the
     /// one that it was, the error says so.
     fn once<T>(&self, call: impl FnOnce(&Arc<Identity>) -> Result<T, Error>) -> Result<T, Error> {
-        match call(&self.identity()?) {
+        self.explain_fence(call(&self.identity()?))
+    }
+
+    fn explain_fence<T>(&self, result: Result<T, Error>) -> Result<T, Error> {
+        match result {
             Err(Error::Fenced) => self.0.banks.first.check().and(Err(Error::Fenced)),
             result => result,
         }
@@ -456,7 +483,7 @@ impl Client {
     /// Starts over under the next identity whenever the present one is fenced.
     fn through_fences<T>(
         &self,
-        attempt: impl Fn(&Arc<Identity>) -> Result<T, Error>,
+        mut attempt: impl FnMut(&Arc<Identity>) -> Result<T, Error>,
     ) -> Result<T, Error> {
         loop {
             match attempt(&self.identity()?) {
@@ -470,7 +497,7 @@ impl Client {
         self.0.banks.first.check()?;
         match self.0.security.credential().role {
             Role::Watcher => Err(Refusal::NotAllowed(Role::Watcher).into()),
-            _ if self.0.has_left.load(Relaxed) => Err(Error::Fenced),
+            _ if *self.0.has_left.borrow() => Err(Error::Fenced),
             _ => Ok(()),
         }
     }

@@ -15,6 +15,7 @@ use allback_worker::Handles;
 use super::Client;
 use super::watch::PATIENCE;
 use crate::Error;
+use crate::node::Banks;
 
 /// How often to ask how far a removal has come.
 const POLL: Duration = Duration::from_millis(100);
@@ -145,17 +146,7 @@ impl Client {
     ///
     /// While the first bank is down, this is what another has last heard from it.
     pub fn membership(&self) -> Result<Membership, Error> {
-        let banks = self.0.banks.clone();
-        let answer = self.0.background.run(async move {
-            match tokio::time::timeout(PATIENCE, banks.first.try_ask(Query::Membership)).await {
-                Ok(answer) => answer,
-                Err(_) => Ok(banks.ask_any(Query::Membership).await?.1),
-            }
-        });
-        match answer? {
-            Answer::Membership(membership) => Ok(membership),
-            _ => Err(Error::Protocol),
-        }
+        self.0.background.wait(membership(&self.0.banks))
     }
 
     /// Waits until the removal of `bank` is complete, and gives its last stage. `each_look` is told
@@ -180,4 +171,14 @@ impl Client {
     fn order(&self, order: Order) -> Result<(), Error> {
         self.request(Request::Remove(order), Handles::new()).map(drop)
     }
+}
+
+/// As the first bank has it, or any other if that does not answer.
+pub(super) async fn membership(banks: &Banks) -> Result<Membership, Error> {
+    let answer = match tokio::time::timeout(PATIENCE, banks.first.try_ask(Query::Membership)).await
+    {
+        Ok(answer) => answer?,
+        Err(_) => banks.ask_any(Query::Membership).await?.1,
+    };
+    if let Answer::Membership(membership) = answer { Ok(membership) } else { Err(Error::Protocol) }
 }

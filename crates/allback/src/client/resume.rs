@@ -4,7 +4,6 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use allback_place::{Location, PlaceError, Saved, Storage};
-use allback_protocol::kind::{Kind, SHIPPED};
 use allback_protocol::status::Verdict;
 use allback_protocol::suspension::records::Page;
 use allback_protocol::tables::Likeness;
@@ -78,7 +77,7 @@ fn resume(
     let Some(Page::Job(mut record)) = background.wait(next_page(saved))? else {
         return Err(Error::NotResumed("its copy does not begin with a job".into()));
     };
-    let is_shipped = record.first_task.kind == Kind::of(SHIPPED);
+    let is_shipped = record.first_task.kind.is_shipped(&record.first_task.type_name);
     if program.is_some() && !is_shipped {
         return Err(Refusal::NotShipped.into());
     }

@@ -11,14 +11,14 @@ const PAUSE: Duration = Duration::from_millis(250);
 /// Refusals are counted, and not seconds: a full disk can stop the bank, and a try then waits for its restart.
 const MOST_REFUSALS: usize = 32;
 
-pub(super) fn until_it_has_room<T>(
-    mut attempt: impl FnMut() -> Result<T, Error>,
+pub(super) async fn until_it_has_room<T, F: Future<Output = Result<T, Error>>>(
+    attempt: impl Fn() -> F,
 ) -> Result<T, Error> {
     for _ in 0..MOST_REFUSALS {
-        match attempt() {
-            Err(Error::Refused(Refusal::OverLimit(Limit::Room))) => std::thread::sleep(PAUSE),
+        match attempt().await {
+            Err(Error::Refused(Refusal::OverLimit(Limit::Room))) => tokio::time::sleep(PAUSE).await,
             result => return result,
         }
     }
-    attempt()
+    attempt().await
 }

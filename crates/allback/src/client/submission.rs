@@ -1,5 +1,7 @@
 //! Takes a `submit` to its name's home, with what that needs to start no job twice.
 
+use std::sync::Arc;
+
 use allback_protocol::JobId;
 use allback_protocol::commit::{Reply, Request};
 use allback_protocol::message::{Answer, Query};
@@ -7,9 +9,10 @@ use allback_worker::{Handles, Outcome};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::homes::until_at_home;
+use super::homes::reach_home;
 use super::{Client, forward};
 use crate::Error;
+use crate::node::Identity;
 
 /// For each call that may be tried again, the earliest job that it can have started at each bank.
 #[derive(Default)]
@@ -36,35 +39,37 @@ impl Submissions {
 
 impl Client {
     /// `request` is a [`Request::Submit`] of this `call`.
-    pub(super) fn send_submission(
+    pub(super) async fn send_submission(
         &self,
         call: u64,
         request: &Request,
         tables: &Handles,
+        identity: Option<&Arc<Identity>>,
     ) -> Result<JobId, Error> {
-        let matter = request.matter().ok_or(Error::Protocol)?;
-        until_at_home(|| {
+        let matter = &request.matter().ok_or(Error::Protocol)?;
+        reach_home(|| async move {
             self.check_may_change()?;
             let located = self.0.homes.ask_and_tell(Query::NextJob(matter.clone()));
-            let (home, Answer::NextJob(position, next)) = self.0.background.wait(located)? else {
+            let (home, Answer::NextJob(position, next)) = located.await? else {
                 return Err(Error::Protocol);
             };
             let mut request = request.clone();
             if let Request::Submit { earliest, .. } = &mut request {
                 *earliest = self.0.submissions.note_try(call, next);
             }
-            if !request.needs_identity() {
+            let Some(identity) = identity else {
                 let answer = self.0.homes.ask_at(home, Query::Request(request.into()));
-                return match self.0.background.wait(answer)? {
+                return match answer.await? {
                     Answer::Reply(Reply::Job(job)) => Ok(job),
                     _ => Err(Error::Protocol),
                 };
-            }
+            };
             let request = forward((home, position), &request)?;
-            match self.once(|identity| identity.request(request, tables.clone()))? {
-                Outcome::Job(job) => self.await_witness(home, &matter).and(Ok(job)),
+            match self.explain_fence(identity.send(request, tables.clone()).await)? {
+                Outcome::Job(job) => self.await_witness(home, matter).await.and(Ok(job)),
                 _ => Err(Error::Protocol),
             }
         })
+        .await
     }
 }

@@ -852,7 +852,7 @@ fn a_json_value_takes_no_number_for_null_though_serde_reads_it_from_a_copy() {
 
 #[test]
 fn a_float_in_json_keeps_its_last_bit() {
-    let float: f64 = decode_json(b"0.9662636808280649").unwrap();
+    let float: f64 = decode_json(b"0.9662636808280649", &mut Default::default()).unwrap();
     assert_eq!(float, 0.9662636808280649);
 }
 

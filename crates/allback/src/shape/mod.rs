@@ -7,9 +7,11 @@ mod layout;
 mod trace;
 
 use std::any::TypeId;
+use std::borrow::Cow;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use allback_protocol::kind::{Kind, SHIPPED};
+use allback_protocol::pool;
 use allback_worker::{Handle, Handles};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -17,17 +19,20 @@ use serde::de::DeserializeOwned;
 
 pub(crate) use self::layout::{Fit, Layout};
 use self::trace::Graph;
+use crate::error::check_pool;
 use crate::survey::Survey;
 use crate::table::{with_aliases, with_tables};
 use crate::{Error, Task};
 
-/// The name of a task's type, and its kind.
-pub(crate) fn type_of<T: Task>(task: &T) -> Result<(&str, Kind), Error> {
-    match task.as_dynamic() {
-        Some(task) if task.shape == SHIPPED => Ok((SHIPPED, const { Kind::of(SHIPPED) })),
-        Some(task) => Ok((&task.name, Kind::new(&task.name, &task.shape))),
-        None => Ok((T::NAME, kind_of::<T>()?)),
-    }
+/// The name under which banks list a task's type, and its kind. Both depend on its pool.
+pub(crate) fn type_of<T: Task>(task: &T) -> Result<(Cow<'_, str>, Kind), Error> {
+    let (name, kind) = match task.as_dynamic() {
+        Some(task) if task.shape == SHIPPED => (SHIPPED, const { Kind::of(SHIPPED) }),
+        Some(task) => (&*task.name, Kind::new(&task.name, &task.shape)),
+        None => (T::NAME, kind_of::<T>()?),
+    };
+    let pool = task.pool().map_or(Ok(pool::DEFAULT), check_pool)?;
+    Ok((pool::join(name, pool), kind.in_pool(pool)))
 }
 
 /// The kind of a Rust type.
@@ -44,6 +49,10 @@ pub(crate) fn layout_of<T: Task>(task: &T) -> Result<&'static Layout, Error> {
 pub(crate) enum Form {
     /// It is no Rust type of this process.
     Dynamic,
+    /// The same, and its last tables are its programs.
+    Shipped,
+    /// Its payload is JSON, and no [`DynamicTask`](crate::DynamicTask).
+    Json,
     /// By their bytes.
     Ordered,
     /// It has a hash table, and so by this hash of a payload, its tables, and the numbers that stand for those.
@@ -51,6 +60,18 @@ pub(crate) enum Form {
 }
 
 static FORMS: RwLock<FxHashMap<Kind, Form>> = RwLock::new(FxHashMap::with_hasher(FxBuildHasher));
+
+/// Notes the form of a task that is spawned as this `kind`. A kind is a hash, and shows neither its pool nor its shape.
+pub(crate) fn note_form<T: Task>(task: &T, kind: Kind) -> Result<(), Error> {
+    let form = match task.as_dynamic() {
+        Some(task) if task.shape == SHIPPED => Form::Shipped,
+        Some(task) if task.is_json() => Form::Json,
+        Some(_) => Form::Dynamic,
+        None => form_of(kind_of::<T>()?),
+    };
+    FORMS.write().insert(kind, form);
+    Ok(())
+}
 
 /// The form of a kind that this process has spawned.
 pub(crate) fn form_of(kind: Kind) -> Form {

@@ -16,6 +16,7 @@ impl Context {
     ///
     /// It stays the same task, with its scope, depth, priority, slots, tries and [flushed](Context::flush) names. A
     /// [limit](Context::limit) ends if anything has taken effect, since the task that it names would do that again.
+    /// It keeps its [pool](Task::pool) unless `rest` names one.
     /// `rest` gets no [results](Context::results) of a scope, so it must hold what it needs of those.
     ///
     /// ```no_run
@@ -44,6 +45,11 @@ impl Context {
         }
         self.check_sound()?;
         let mut heir = self.replacement(Place::Anywhere, rest)?;
+        if rest.pool().is_none() {
+            let kind = heir.label.kind;
+            heir.label.kind =
+                self.with_own_run(|it, run, _| it.checkpoints().in_pool_of(run, kind));
+        }
         if self.has_unflushed_children() && self.has_ever_flushed() {
             return Err(Error::UnflushedAtCheckpoint);
         }

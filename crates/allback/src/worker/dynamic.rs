@@ -15,7 +15,7 @@ pub struct DynamicTask {
     /// It is empty in a task that is running.
     #[serde(skip)]
     pub shape: String,
-    /// Means whatever its type says. A first task that was submitted in JSON has that text here.
+    /// Means whatever its type says. A task [in JSON](DynamicTask::JSON) has that text here.
     #[serde(with = "serde_bytes")]
     pub arguments: Vec<u8>,
     /// The tables that it refers to.
@@ -49,6 +49,26 @@ impl DynamicTask {
     #[doc(hidden)]
     pub const EARLIER_PROGRAM: &str = " +";
 
+    /// A task that has this as its `shape` has JSON as its `arguments`. Any type of its name reads that, or else fails.
+    /// A zero byte in it stands for the next of its `tables`, which only a Rust type can be given.
+    pub const JSON: &str = allback_protocol::kind::JSON;
+
+    /// A task of a type that this program knows only by name, in any language.
+    pub fn json(name: &str, json: &str) -> DynamicTask {
+        let (name, shape) = (name.into(), DynamicTask::JSON.into());
+        DynamicTask { name, shape, arguments: json.into(), ..DynamicTask::default() }
+    }
+
+    /// The same task, in this [pool](Task::pool) or in none.
+    pub fn with_pool(self, pool: Option<String>) -> Prioritized {
+        let priority = self.priority.into();
+        self.with_priority(priority).with_pool(pool)
+    }
+
+    pub(crate) fn is_json(&self) -> bool {
+        self.shape == DynamicTask::JSON
+    }
+
     /// The name and arguments in an encoded one.
     pub(super) fn peek(payload: &[u8]) -> Option<(&str, &[u8])> {
         postcard::from_bytes(payload).ok()
@@ -56,11 +76,11 @@ impl DynamicTask {
 
     /// The same task, with a [float](Task::float_priority) in place of its priority.
     pub fn with_priority(self, priority: f64) -> Prioritized {
-        Prioritized { task: self, priority, slots: 1 }
+        Prioritized { task: self, priority, slots: 1, pool: None }
     }
 }
 
-/// A [`DynamicTask`] whose priority is a float, and which may take several slots.
+/// A [`DynamicTask`] whose priority is a float, and which may have the other options of a [`Task`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Prioritized {
@@ -69,12 +89,19 @@ pub struct Prioritized {
     priority: f64,
     #[serde(skip)]
     slots: u32,
+    #[serde(skip)]
+    pool: Option<String>,
 }
 
 impl Prioritized {
     /// The same task, which takes so many [slots](Task::slots).
     pub fn with_slots(self, slots: u32) -> Prioritized {
         Prioritized { slots, ..self }
+    }
+
+    /// The same task, in this [pool](Task::pool) or in none.
+    pub fn with_pool(self, pool: Option<String>) -> Prioritized {
+        Prioritized { pool, ..self }
     }
 }
 
@@ -87,6 +114,10 @@ impl Task for Prioritized {
 
     fn slots(&self) -> u32 {
         self.slots
+    }
+
+    fn pool(&self) -> Option<&str> {
+        self.pool.as_deref()
     }
 
     fn float_priority(&self) -> f64 {

@@ -4,11 +4,11 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use allback_protocol::activity::{MAX_ARGUMENTS_BYTES, cut};
-use allback_protocol::codec;
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::limits::MAX_NAME_BYTES;
 use allback_protocol::scope::Continuation;
 use allback_protocol::task::Kind;
+use allback_protocol::{codec, pool};
 use allback_worker::Handles;
 use rustc_hash::FxHashMap;
 
@@ -22,13 +22,22 @@ use crate::{Context, Task, TaskError, payload, shape};
 #[derive(Default)]
 pub(super) struct Handlers {
     by_kind: FxHashMap<Kind, Handler>,
-    /// Each type's name and shape. Of those with one name, the last reads first tasks in JSON.
-    shapes: Vec<(&'static str, String)>,
+    /// Of those with one name, the last reads tasks in JSON.
+    types: Vec<Type>,
+    listed: TaskTypes,
 }
 
+struct Type {
+    kind: Kind,
+    shape: String,
+    handler: Handler,
+    json_handler: Handler,
+}
+
+#[derive(Clone)]
 pub(super) struct Handler {
     name: &'static str,
-    run: Box<RunFn>,
+    run: Arc<RunFn>,
     form: Form,
 }
 
@@ -60,8 +69,8 @@ impl Handlers {
             T::NAME,
             shape,
             Form::Typed(to_json::<T>),
-            Box::new(|payload, tables, cx| decode_and(payload, tables, |task: T| task.run(cx))),
-            Arc::new(|json, _, cx| decode_json::<T>(json)?.run(cx)),
+            Arc::new(|payload, tables, cx| decode_and(payload, tables, |task: T| task.run(cx))),
+            Arc::new(|json, tables, cx| decode_json::<T>(json, tables)?.run(cx)),
         );
     }
 
@@ -78,8 +87,13 @@ impl Handlers {
             name,
             shape.into(),
             Form::Dynamic,
-            Box::new(move |payload, tables, cx| decode_and(payload, tables, |task| run(task, cx))),
-            Arc::new(move |json, _, cx| {
+            Arc::new(move |payload, tables, cx| decode_and(payload, tables, |task| run(task, cx))),
+            Arc::new(move |json, tables, cx| {
+                if !tables.is_empty() {
+                    return Err(
+                        "only a task that is written in Rust can be given tables in JSON".into()
+                    );
+                }
                 let task =
                     DynamicTask { name: name.into(), arguments: json.into(), ..Default::default() };
                 run_json(task, cx)
@@ -87,18 +101,25 @@ impl Handlers {
         );
     }
 
-    pub fn types(&self) -> TaskTypes {
-        let mut types = Vec::new();
-        for (at, (name, shape)) in self.shapes.iter().enumerate() {
-            // A bank finds the type that has read a first task in JSON by its name, so no other may have that.
-            let is_last = self.shapes[at + 1..].iter().all(|(later, _)| later != name);
-            let listed = if is_last { name.to_string() } else { earlier(name) };
-            types.extend([
-                (Kind::new(name, shape), listed),
-                (Kind::of_json(name), name.to_string()),
-            ]);
+    /// Makes all types known in each of `pools`, and in no other. No task can run before this.
+    pub fn enter(&mut self, pools: &[&str]) {
+        let mut listed = Vec::new();
+        for (at, Type { kind, handler, json_handler, .. }) in self.types.iter().enumerate() {
+            // A bank finds the type that has read a task in JSON by its name, so no other may have that.
+            let is_last = self.types[at + 1..].iter().all(|it| it.handler.name != handler.name);
+            let name = if is_last { handler.name.to_string() } else { earlier(handler.name) };
+            for pool in pools {
+                let [own, json] = [*kind, Kind::of_json(handler.name)].map(|it| it.in_pool(pool));
+                self.by_kind.insert(own, handler.clone());
+                self.by_kind.extend([json, own.in_json()].map(|it| (it, json_handler.clone())));
+                listed.extend([own, json].map(|it| (it, pool::join(&name, pool).into_owned())));
+            }
         }
-        types.iter().map(|(kind, name)| (*kind, &**name)).collect()
+        self.listed = listed.into_iter().collect();
+    }
+
+    pub fn types(&self) -> TaskTypes {
+        self.listed.clone()
     }
 
     /// The name of the type of this kind.
@@ -143,8 +164,8 @@ impl Handlers {
 
     /// Lets people see how two fingerprints in a status differ.
     pub fn log(&self) {
-        for (name, shape) in &self.shapes {
-            tracing::info!(name, fingerprint = %Kind::new(name, shape), shape, "knows a task type");
+        for Type { kind, shape, handler: Handler { name, .. }, .. } in &self.types {
+            tracing::info!(name, fingerprint = %kind, shape, "knows a task type");
         }
     }
 
@@ -153,27 +174,18 @@ impl Handlers {
         name: &'static str,
         shape: String,
         form: Form,
-        run: Box<RunFn>,
+        run: Arc<RunFn>,
         run_json: Arc<RunFn>,
     ) {
         let kind = Kind::new(name, &shape);
-        let json = || {
-            let run = run_json.clone();
-            Handler {
-                name,
-                run: Box::new(move |json, tables, cx| run(json, tables, cx)),
-                form: Form::Json,
-            }
-        };
-        self.by_kind.insert(Kind::of_json(name), json());
-        self.by_kind.insert(kind.in_json(), json());
-        if let Some(other) = self.by_kind.insert(kind, Handler { name, run, form }) {
+        if let Some(other) = self.types.iter().find(|other| other.kind == kind) {
             panic!(
                 "the task types `{name}` and `{}` cannot be told apart: give one another name or version",
-                other.name
+                other.handler.name
             );
         }
-        self.shapes.push((name, shape));
+        let json_handler = Handler { name, run: run_json, form: Form::Json };
+        self.types.push(Type { kind, shape, handler: Handler { name, run, form }, json_handler });
     }
 
     /// Runs a task. An error names it, and says what went wrong.
@@ -322,6 +334,7 @@ fn a_worker_reads_the_kind_that_6b514bc1_gave_an_enum_with_aliases_only_if_it_is
     let (mut plain, mut asked) = (Handlers::default(), Handlers::default());
     plain.add::<Rule>();
     asked.add_with_stored_aliases::<Rule>();
+    [&mut plain, &mut asked].into_iter().for_each(|it| it.enter(&[pool::DEFAULT]));
     assert_eq!(kinds.map(|it| plain.name(it)), [None, Some("rule")]);
     assert_eq!(kinds.map(|it| asked.name(it)), [Some("rule"); 2]);
 }

@@ -34,7 +34,7 @@ impl Kinds {
 
     #[inline(always)] // Part of every tiny task.
     pub fn of<T: Task>(&mut self, task: &T, identity: &Arc<Identity>) -> Result<Spawned, Error> {
-        if task.as_dynamic().is_some() {
+        if task.as_dynamic().is_some() || task.pool().is_some() {
             return self.look_up(task, identity);
         }
         let id = TypeId::of::<T>();
@@ -56,7 +56,11 @@ impl Kinds {
     #[inline(never)]
     fn look_up(&mut self, task: &impl Task, identity: &Arc<Identity>) -> Result<Spawned, Error> {
         let (name, kind) = shape::type_of(task)?;
-        crate::error::check_name(name)?;
+        if let Some(&spawned) = self.by_kind.get(&kind) {
+            return Ok(spawned);
+        }
+        crate::error::check_name(&name)?;
+        shape::note_form(task, kind)?;
         let layout = shape::layout_of(task)?;
         Ok(*self.by_kind.entry(kind).or_insert_with(|| {
             identity.with(|state, now| {

@@ -169,6 +169,10 @@ impl Worker {
     /// worker drains, and executes its program anew. Whatever this process starts from now on is killed
     /// then, or when it ends.
     pub fn run(mut self, options: WorkerOptions) -> Result<(), Error> {
+        let pools = options.pool.iter().map(|name| crate::error::check_pool(name));
+        let mut pools = pools.collect::<Result<Vec<_>, _>>()?;
+        pools.extend(pools.is_empty().then_some(allback_protocol::pool::DEFAULT));
+        self.handlers.enter(&pools);
         restart::restore_name();
         crate::contain_children();
         if restart::former_post().is_none() {
@@ -201,7 +205,7 @@ impl Worker {
     }
 
     async fn work(self, options: WorkerOptions, restart: Command) -> Result<(), Error> {
-        tracing::info!(pid = std::process::id(), "a worker starts");
+        tracing::info!(pid = std::process::id(), pools = ?options.pool, "a worker starts");
         self.handlers.log();
         let signals = signals::Signals::catch()?;
         let security = options.cluster.security(&[credential::Role::Worker])?;

@@ -126,6 +126,7 @@ impl Bank {
             ("jobs with parked tasks", self.queues.set_aside.parked().count()),
             ("early payloads", self.early_payloads.remembered()),
             ("windows", self.windows.remembered()),
+            ("counts of unfinished tasks", self.unfinished.remembered()),
             ("suspensions", self.suspensions.remembered()),
             ("items for other banks", self.channels.in_transit(|_, _| 0).count()),
         ]

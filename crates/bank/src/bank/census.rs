@@ -20,8 +20,7 @@ const MAX_NAMES: usize = 200;
 /// By the name of their type. That is empty if the bank does not know it, and for the rarest of very many.
 pub(crate) fn waiting_tasks(bank: &Bank) -> BTreeMap<String, u64> {
     let known = other_banks(&bank.directory).map(|it| &it.types).chain([bank.queues.known()]);
-    let spawned = bank.identities.live.values().map(|it| &it.named);
-    let names = BTreeMap::from_iter(spawned.chain(known).flat_map(|types| types.iter()));
+    let names = BTreeMap::from_iter(bank.identities.named().chain(known.flat_map(|it| it.iter())));
     let mut counts = BTreeMap::<&str, f64>::new();
     for queue in bank.queues.waiting() {
         let jobs = queue.jobs(&bank.parts);

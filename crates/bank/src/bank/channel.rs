@@ -84,6 +84,10 @@ pub(super) enum Item {
     Payload(JobId, RunId, PayloadMessage),
     /// About those of a job that is being resumed.
     SeenKeys(super::resume::SeenKeys),
+    /// To a job's home: it has [cost](super::cost) so many more microseconds of a slot.
+    Cost(JobId, u64),
+    /// To their home: some jobs now have so many [unfinished](super::unfinished) tasks at the sender.
+    Unfinished(Vec<(JobId, u64)>),
     /// About a [cut](super::suspend).
     Suspension(CutId, Box<super::suspend::Message>),
     /// Ahead of the names that those jobs had.
@@ -151,6 +155,7 @@ impl Item {
             Item::Spread(..) | Item::Suspension(..) | Item::Deleted(_) | Item::Forgotten(_) => {
                 Vec::new()
             }
+            Item::Cost(..) | Item::Unfinished(_) => Vec::new(),
             Item::Cancel(_) | Item::Forget(_) | Item::Windows(_) => Vec::new(),
         }
     }

@@ -207,6 +207,7 @@ impl Bank {
         let mut opening = Opening::default();
         self.place_children(sent, &mut opening);
         opening.end(&mut self.ledger);
+        super::cost::file(self, commit.slot_us, &mut reports);
         for report in reports {
             self.send_home(continued.judge(report, &self.cancelled));
         }
@@ -268,7 +269,7 @@ fn flush(
     deferred: &mut DeferredWork,
 ) -> Vec<ChildBatch> {
     let Some(task) = identity.tasks.get_mut(&parent) else { return Vec::new() };
-    if task.depth == 0 && task.flushes() == 0 {
+    if task.flushes() == 0 {
         task.keep_to_version(&identity.profile.types);
         task.history.get_or_insert_default().flushed_as = version;
     }

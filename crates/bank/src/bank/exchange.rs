@@ -83,6 +83,8 @@ impl Bank {
             Item::ForgetGoals(job) => _ = self.forget_goals(job),
             Item::SeenKeys(message) => message.handle(self),
             Item::Windows(news) => _ = self.windows.hear(from, news),
+            Item::Cost(job, slot_us) => super::cost::send_home(self, job, slot_us),
+            Item::Unfinished(changes) => self.unfinished.hear(from, &changes),
             Item::HeldBack(share) => self.epochs.hold_back([share]),
             Item::Forgotten(forgotten) => self.jobs.forgotten.adopt(forgotten),
             Item::Deleted(deletions) => self.jobs.deleted.adopt(deletions),

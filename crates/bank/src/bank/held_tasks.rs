@@ -27,6 +27,9 @@ pub(crate) struct HeldTasks {
     #[serde(default)]
     large: BTreeSet<TaskId>,
     sizes: SizesByJob,
+    /// How many each job has.
+    #[serde(default)]
+    counts: SizesByJob,
     /// How many are in each scope.
     scopes: BTreeMap<ScopeId, u32>,
     keyed: u32,
@@ -89,6 +92,16 @@ impl HeldTasks {
         &self.sizes
     }
 
+    pub fn counts(&self) -> &SizesByJob {
+        &self.counts
+    }
+
+    /// An older release kept no counts.
+    pub(super) fn recount(&mut self) {
+        self.counts = SizesByJob::default();
+        self.by_id.values().for_each(|task| self.counts.add((task.job(), 1)));
+    }
+
     pub(super) fn troubled(&self) -> impl Iterator<Item = &Task> {
         self.hindered.iter().filter_map(|id| self.get(id))
     }
@@ -126,6 +139,7 @@ impl HeldTasks {
             self.trail = (self.trail.rotate_left(23) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         }
         self.sizes.add(task.memory_size());
+        self.counts.add((task.job(), 1));
         task.scope().inspect(|&scope| *self.scopes.entry(scope).or_default() += 1);
         self.hindered.extend(task.trouble().map(|_| id));
         self.large.extend(task.is_large().then_some(id));
@@ -138,6 +152,7 @@ impl HeldTasks {
         self.hindered.remove(&id);
         self.large.remove(&id);
         self.sizes.remove(task.memory_size());
+        self.counts.remove((task.job(), 1));
         if let Some(Entry::Occupied(mut members)) = task.scope().map(|it| self.scopes.entry(it)) {
             *members.get_mut() -= 1;
             if *members.get() == 0 {

@@ -1,7 +1,7 @@
 //! The live workers and clients of a bank, and the shares that each of them holds.
 
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use allback_credit::{Ledger, Share};
 use allback_protocol::commit::{Reply, ScopeEnd, WorkerDemand};
@@ -11,7 +11,7 @@ use allback_protocol::loan::{Cleared, Epoch};
 use allback_protocol::message::Profile;
 use allback_protocol::summary::QueueSummary;
 use allback_protocol::task::Kind;
-use allback_protocol::{AccountId, TableId, TaskId, WorkerId};
+use allback_protocol::{AccountId, TableId, TaskId, WorkerId, pool};
 use allback_sched::balance::WorkerLoad;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,8 @@ use super::task_report::TaskReport;
 
 /// A worker may name so many types that it spawns and cannot run.
 const MAX_NAMED: usize = 256;
+/// So many names of types outlast the workers that knew them.
+const MAX_FORMER: usize = 256;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Identities {
@@ -37,6 +39,10 @@ pub(crate) struct Identities {
     pub live: BTreeMap<WorkerId, Identity>,
     /// Keys map to buckets. A newcomer takes a vacant one, so other workers keep their keys.
     buckets: Vec<Option<WorkerId>>,
+    /// The types in pools that workers knew which have gone, the latest last. Without them, nobody could say for which
+    /// pool tasks wait once that has shrunk to nothing.
+    #[serde(default)]
+    former_types: VecDeque<(Kind, String)>,
 }
 
 /// One live identity.
@@ -269,7 +275,20 @@ impl Identities {
     pub(super) fn remove(&mut self, id: WorkerId) -> Option<Identity> {
         self.buckets.iter_mut().for_each(|bucket| _ = bucket.take_if(|owner| *owner == id));
         while self.buckets.pop_if(|bucket| bucket.is_none()).is_some() {}
-        self.live.remove(&id)
+        let identity = self.live.remove(&id)?;
+        let types = identity.profile.types.iter().chain(identity.named.iter());
+        for (kind, name) in types.filter(|(_, name)| pool::split(name).1 != pool::DEFAULT) {
+            self.former_types.retain(|it| it.0 != kind);
+            self.former_types.push_back((kind, name.into()));
+            self.former_types.drain(..self.former_types.len().saturating_sub(MAX_FORMER));
+        }
+        Some(identity)
+    }
+
+    /// The names of types that perhaps no worker knows.
+    pub(super) fn named(&self) -> impl Iterator<Item = (Kind, &str)> {
+        let former = self.former_types.iter().map(|(kind, name)| (*kind, &**name));
+        self.live.values().flat_map(|it| it.named.iter()).chain(former)
     }
 }
 

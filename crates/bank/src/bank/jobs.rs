@@ -3,7 +3,7 @@
 //! A job gets one verdict, when its account closes, and that never changes. Until it is deleted it keeps a
 //! share of each table that its results refer to.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use allback_credit::{Ledger, Share};
 use allback_protocol::bound::PROGRAM;
@@ -48,6 +48,9 @@ pub(crate) struct Jobs {
     running: usize,
     #[serde(default)]
     last_began_ms: u64,
+    /// Those without a verdict that have a `patience_ms`.
+    #[serde(default)]
+    awaited: BTreeSet<JobId>,
     /// Those whose bounds this entry has changed. Empty between entries.
     news: Vec<JobId>,
     /// Whether new ones are, since the disks have no room for them.
@@ -67,6 +70,9 @@ pub(crate) struct Job {
     #[serde(default)]
     marks: Mark,
     tally: Tally,
+    /// Its [cost](super::cost), in microseconds of a slot.
+    #[serde(default)]
+    slot_us: u64,
     counters: Counters,
     outputs: Outputs,
     offers: Offers,
@@ -86,6 +92,9 @@ pub(crate) struct Job {
     /// How long it had run elsewhere before `began_ms`. That may be longer than this bank has existed.
     #[serde(default)]
     earlier_ms: u64,
+    /// For how long its client may be away, if it is to end with that.
+    #[serde(default)]
+    patience_ms: Option<u64>,
 }
 
 /// The parts of a job that may be too large for one message.
@@ -143,7 +152,7 @@ impl FirstTask {
         let is_alike = likeness.is_some() && self.likeness == *likeness;
         // A shipped task's likeness is that of the whole task. Its payload has the size of its program,
         // which may differ in a repeat.
-        let is_shipped_again = is_alike && *kind == Kind::of(allback_protocol::kind::SHIPPED);
+        let is_shipped_again = is_alike && kind.is_shipped(type_name);
         (&self.type_name, self.kind) == (type_name, *kind)
             && (self.keeps_lemmas, self.parks) == (*keeps_lemmas, *parks)
             && self.extra_slots.is_none_or(|it| Some(it) == *extra_slots)
@@ -180,6 +189,7 @@ impl Job {
             unix_ms,
             marks,
             tally,
+            slot_us,
             ref counters,
             shared,
             // These have pages of their own, or follow from the rest.
@@ -192,6 +202,8 @@ impl Job {
             began_ms: _,
             resumed: _,
             earlier_ms: _,
+            // Its client has been told that it was suspended, and will not wait where it is resumed.
+            patience_ms: _,
         } = self;
         let &FirstTask {
             ref type_name,
@@ -214,6 +226,7 @@ impl Job {
             age_ms: self.age_ms(now_ms),
             marks,
             tally,
+            slot_us,
             counters: counters.counters().map(|(name, counter)| (name.into(), counter)).collect(),
             shared,
         }
@@ -267,6 +280,8 @@ impl Job {
             verdict: self.verdict().cloned(),
             submitted_unix_ms,
             elapsed_ms: ended.unwrap_or(unix_ms).saturating_sub(submitted_unix_ms),
+            slot_seconds: self.slot_us as f64 / 1e6,
+            unfinished: 0,
             tally: self.tally,
             counters: self.counters.iter().map(|(name, value)| (name.into(), value)).collect(),
             bounds: bounds.map(|it| (it.name.clone(), it.score)).collect(),
@@ -308,6 +323,7 @@ impl Job {
         self.marks += report.marks;
         self.tally.merge(report.tally);
         self.counters.merge(&report.counters);
+        self.slot_us = self.slot_us.saturating_add(report.slot_us);
         if self.lacks_room && more > 0 {
             return Some(Limit::Room);
         }
@@ -328,7 +344,11 @@ impl Job {
 
     /// The name of its first task's type, if that is of this kind.
     pub(super) fn name_of_type(&self, kind: Kind) -> Option<&str> {
-        self.first_task.kind.has_same_name(kind).then_some(&self.first_task.type_name)
+        let FirstTask { kind: first, type_name, .. } = &self.first_task;
+        // All shipped programs have one shape, so any other kind is that of another pool.
+        let is_it =
+            if first.is_shipped(type_name) { *first == kind } else { first.has_same_name(kind) };
+        is_it.then_some(type_name)
     }
 }
 
@@ -400,7 +420,7 @@ impl Jobs {
     /// How many jobs, tables and bounds there are to look through.
     pub(super) fn items(&self) -> usize {
         let inside = self.by_id.values().map(|job| job.tables.len() + job.offers.bounds().len());
-        self.by_id.len() + self.by_name.len() + inside.sum::<usize>()
+        self.by_id.len() + self.by_name.len() + self.awaited.len() + inside.sum::<usize>()
     }
 
     /// Every share that a result holds, with the name of its job.
@@ -467,6 +487,7 @@ impl Jobs {
             phase,
             unix_ms: (unix_ms, None),
             tally,
+            slot_us: 0,
             counters,
             outputs,
             offers,
@@ -477,6 +498,7 @@ impl Jobs {
             began_ms: None,
             resumed: None,
             earlier_ms: 0,
+            patience_ms: None,
         };
         self.bytes += job.bytes();
         self.running += 1;
@@ -494,6 +516,7 @@ impl Jobs {
         self.by_name.remove(&job.name);
         self.bytes -= job.bytes();
         self.running -= usize::from(job.verdict().is_none());
+        self.awaited.remove(&id);
         Some(job)
     }
 
@@ -505,6 +528,7 @@ impl Jobs {
         }
         self.bytes += job.bytes();
         self.running += usize::from(job.verdict().is_none());
+        self.awaited.extend((job.patience_ms.is_some() && job.verdict().is_none()).then_some(id));
         self.by_id.insert(id, job);
         self.news.push(id);
     }
@@ -522,6 +546,20 @@ impl Jobs {
     /// While any job runs, how long ago the last was submitted.
     pub(super) fn least_age_ms(&self, now_ms: u64) -> Option<u64> {
         (self.running > 0).then(|| now_ms - self.last_began_ms)
+    }
+
+    /// Has a new job end with its client.
+    pub(super) fn set_patience(&mut self, id: JobId, patience_ms: u64) {
+        self.by_id.entry(id).and_modify(|job| job.patience_ms = Some(patience_ms));
+        self.awaited.insert(id);
+    }
+
+    /// The running jobs that end with their clients, each with its patience and its age.
+    pub fn awaited(&self, now_ms: u64) -> impl Iterator<Item = (JobId, u64, u64)> {
+        self.awaited.iter().filter_map(move |&id| {
+            let job = self.get(id).filter(|job| job.fate().is_none())?;
+            Some((id, job.patience_ms?, job.age_ms(now_ms)))
+        })
     }
 
     pub(super) fn start_clock(&mut self, id: JobId, now_ms: u64, age_ms: u64) {
@@ -554,6 +592,10 @@ impl Jobs {
         self.by_id.entry(id).and_modify(|job| job.shared.merge(more));
     }
 
+    pub(super) fn add_cost(&mut self, id: JobId, slot_us: u64) {
+        self.by_id.entry(id).and_modify(|job| job.slot_us = job.slot_us.saturating_add(slot_us));
+    }
+
     /// Adds to the sum of a job that is open.
     pub(super) fn add_marks(&mut self, id: JobId, marks: Mark) {
         self.by_id.entry(id).and_modify(|job| job.marks += marks);
@@ -584,6 +626,7 @@ impl Jobs {
         };
         (job.phase, job.unix_ms.1) = (Phase::Over(verdict.clone()), Some(unix_ms));
         self.running -= 1;
+        self.awaited.remove(&id);
         Some(EventKind::Verdict { job: id, name: job.name.clone(), verdict })
     }
 
@@ -628,7 +671,7 @@ impl Programs<'_> {
     /// Swaps the new program's share in `shares` for that of the one before. A job that has ended takes none.
     pub fn set(self, id: JobId, extent: Extent, shares: &mut Vec<Share>) -> Result<(), Refusal> {
         let job = self.0.get(id).ok_or(Refusal::NoSuchJob)?;
-        if job.first_task.kind != Kind::of(allback_protocol::kind::SHIPPED) {
+        if !job.first_task.kind.is_shipped(&job.first_task.type_name) {
             return Err(Refusal::NotShipped);
         } else if job.verdict().is_none() {
             let table = shares.pop().ok_or(Refusal::NoSuchTable)?;

@@ -89,6 +89,7 @@ impl Story {
 fn submission(name: usize) -> Request {
     let (name, (type_name, tables, payload)) = (name.to_string(), Default::default());
     Request::Submit {
+        patience_ms: None,
         name,
         type_name,
         kind: KIND,

@@ -6,13 +6,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use allback_protocol::kind::Unmatched;
+use allback_protocol::kind::{SHIPPED, Unmatched};
 use allback_protocol::message::Lane;
 use allback_protocol::size::Class;
 use allback_protocol::status::EventKind;
 use allback_protocol::task::{Kind, Place};
 use allback_protocol::wait::{Need, Wait};
-use allback_protocol::{BankId, JobId};
+use allback_protocol::{BankId, JobId, pool};
 
 use super::Bank;
 use super::channel::{Channels, Item};
@@ -163,24 +163,38 @@ impl Bank {
     }
 
     fn describe_unmatched(&self, job: JobId, kind: Kind, tasks: u64) -> Unmatched {
-        let mut named = self.identities.live.values().flat_map(|identity| identity.named.iter());
-        let mut name = (named.find(|(other, _)| *other == kind).map(|(_, name)| name))
-            .or_else(|| self.jobs.get(job)?.name_of_type(kind));
+        let mut name =
+            (self.identities.named().find(|(other, _)| *other == kind).map(|(_, name)| name))
+                .or_else(|| self.jobs.get(job)?.name_of_type(kind));
         let here = workers(&self.identities).map(|(id, Identity { profile, .. })| {
             (&profile.types, format!("worker {id} (process {} on {})", profile.pid, profile.host))
         });
         let elsewhere = other_banks(&self.directory)
             .map(|route| (&route.types, format!("bank {}", route.info.id)));
-        let mut others = BTreeMap::new();
+        let (mut others, mut pools) = (BTreeMap::new(), BTreeSet::new());
         for (types, who) in here.chain(elsewhere) {
             for (other, its_name) in types.iter().filter(|(other, _)| other.has_same_name(kind)) {
-                if *name.get_or_insert(its_name) == its_name && other != Kind::of_json(its_name) {
-                    others.entry(other.to_string()).or_insert_with(|| who.clone());
+                let (bare, pool) = pool::split(its_name);
+                // A guess at its name must not make up its pool.
+                name = name.or((its_name == bare && bare != SHIPPED).then_some(bare));
+                if name == Some(its_name) {
+                    if other != Kind::of_json(bare).in_pool(pool) {
+                        others.entry(other.to_string()).or_insert_with(|| who.clone());
+                    }
+                } else if name.is_some_and(|name| pool::split(name).0 == bare) {
+                    pools.insert(pool);
                 }
             }
         }
         let others = others.into_iter().take(MAX_OTHERS).collect();
-        Unmatched { name: name.map(String::from), fingerprint: kind.to_string(), tasks, others }
+        let pools = pools.into_iter().take(MAX_OTHERS).map(String::from).collect();
+        Unmatched {
+            name: name.map(String::from),
+            fingerprint: kind.to_string(),
+            tasks,
+            others,
+            pools,
+        }
     }
 
     pub(super) fn place_displaced(&mut self, budget: &mut Budget) {

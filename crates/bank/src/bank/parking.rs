@@ -26,7 +26,8 @@ impl Bank {
             reasons: reasons(tasks, if lists { MAX_LISTED } else { 0 }),
         });
         let status = self.jobs.get(id)?.status(id, self.events.unix_ms);
-        Some(JobStatus { parked: parked.unwrap_or_default(), ..status })
+        let unfinished = super::unfinished::of_job(self, id);
+        Some(JobStatus { parked: parked.unwrap_or_default(), unfinished, ..status })
     }
 
     /// Each job that has parked tasks, and what to tell an operator of them.

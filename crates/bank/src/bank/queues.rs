@@ -59,6 +59,9 @@ pub(crate) struct Queues {
     /// The types that all workers of this bank know. A bank without workers goes by the other banks, and if
     /// they have none either, every type is common.
     common_types: Option<TaskTypes>,
+    /// Whether all workers of the default pool have the same types in it, in every bank.
+    #[serde(default)]
+    pub is_default_pool_alike: bool,
     common: ReadyQueue,
     by_kind: BTreeMap<Kind, ReadyQueue>,
     #[serde(default)]
@@ -245,8 +248,12 @@ impl Queues {
     }
 
     pub(super) fn push(&mut self, parts: &mut JobParts, task: Task) {
-        let class = task.class();
-        let queue = self.of_class(class).unwrap_or_else(|| {
+        self.queue_for(parts, task.class()).push(parts, task);
+    }
+
+    /// Where such tasks are to wait.
+    pub(super) fn queue_for(&mut self, parts: &mut JobParts, class: Class) -> ReadyQueue {
+        self.of_class(class).unwrap_or_else(|| {
             let queues = if class.size.is_some() { self.large.len() } else { self.by_kind.len() };
             let has_room = queues < self.known_anywhere.len() + UNKNOWN_KINDS;
             match class.size {
@@ -254,8 +261,7 @@ impl Queues {
                 Some(_) => *self.large.entry(class).or_insert(ReadyQueue::new(parts)),
                 None => *self.by_kind.entry(class.kind).or_insert(ReadyQueue::new(parts)),
             }
-        });
-        queue.push(parts, task);
+        })
     }
 
     /// The next task of a job, from whichever queue has one.
@@ -465,6 +471,10 @@ impl Queues {
         let mut takers: Vec<_> = workers(identities).map(|(_, it)| &it.profile.types).collect();
         takers.dedup();
         self.known = takers.iter().flat_map(|types| types.iter()).collect();
+        let all = takers.iter().copied().chain(other_banks(directory).map(|route| &route.types));
+        let mut all = all.filter(|types| types.unpooled().next().is_some());
+        self.is_default_pool_alike =
+            all.next().is_some_and(|first| all.all(|it| it.unpooled().eq(first.unpooled())));
         if takers.is_empty() {
             takers.extend(other_banks(directory).map(|route| &route.types));
         }

@@ -133,6 +133,7 @@ impl Bank {
                 call,
                 earliest,
                 extra_slots,
+                patience_ms,
             } => {
                 let tables = tables.to_vec();
                 let task = FirstTask {
@@ -151,7 +152,12 @@ impl Bank {
                 {
                     return Err(Refusal::PerhapsDeleted);
                 }
-                self.submit(client, name, task, shares)?
+                let is_new = self.jobs.named(&name).is_none();
+                let reply = self.submit(client, name, task, shares)?;
+                if let (&Reply::Job(job), Some(ms)) = (&reply, patience_ms.filter(|_| is_new)) {
+                    self.jobs.set_patience(job, ms);
+                }
+                reply
             }
             Request::Cancel(job)
             | Request::Retry(job)
@@ -280,6 +286,14 @@ impl Bank {
         self.totals.tasks_logged += 1;
         self.place_here(Place::Anywhere, task);
         Ok(Reply::Job(id))
+    }
+
+    /// Fails a job whose client has not waited for it for so many `seconds`. One that is being handed over is its next home's to judge.
+    pub(super) fn desert(&mut self, job: JobId, seconds: u64) {
+        if !self.has_parted_with_tables() {
+            let reason = format!("the client of its `run` has been gone for {seconds} s");
+            self.end_early(job, Verdict::Failed { reason });
+        }
     }
 
     pub(super) fn delete(&mut self, job: JobId) -> Result<Reply, Refusal> {

@@ -8,7 +8,7 @@ use std::collections::btree_map::Entry;
 
 use allback_credit::{Credit, Issuer, Ledger, Return, Share};
 use allback_protocol::message::Lane;
-use allback_protocol::{AccountId, BankId};
+use allback_protocol::{AccountId, BankId, JobId};
 use serde::{Deserialize, Serialize};
 
 use super::channel::{Channels, Item};
@@ -28,14 +28,20 @@ pub(super) struct Sums {
 struct Owed {
     counts: BTreeMap<AccountId, TaskReport>,
     returns: BTreeMap<(AccountId, Issuer), Return>,
+    #[serde(default)]
+    slot_us: BTreeMap<JobId, u64>,
 }
 
 impl Owed {
     fn len(&self) -> usize {
-        self.counts.len() + self.returns.len()
+        self.slot_us.len() + self.counts.len() + self.returns.len()
     }
 
     fn pop(&mut self) -> Option<Item> {
+        // Costs go first, so that they are home before the credit that gives a cancelled job its verdict.
+        if let Some((job, slot_us)) = self.slot_us.pop_first() {
+            return Some(Item::Cost(job, slot_us));
+        }
         let counts = self.counts.pop_first().map(|(_, report)| Item::TaskReport(Box::new(report)));
         counts.or_else(|| Some(Item::Return(self.returns.pop_first()?.1)))
     }
@@ -52,9 +58,16 @@ impl Sums {
                 sum.get_mut().tally.merge(report.tally);
                 sum.get_mut().counters.merge(&report.counters);
                 sum.get_mut().has_overflowed |= report.has_overflowed;
+                sum.get_mut().slot_us = sum.get().slot_us.saturating_add(report.slot_us);
                 report.discard(ledger);
             }
         }
+    }
+
+    /// Takes a job's [cost](super::cost) that is in no report.
+    pub fn add_cost(&mut self, home: BankId, job: JobId, slot_us: u64) {
+        let sum = self.by_bank.entry(home).or_default().slot_us.entry(job).or_default();
+        *sum = sum.saturating_add(slot_us);
     }
 
     /// Takes credit that cannot go to its issuer for now.

@@ -99,7 +99,7 @@ pub(crate) struct History {
     pub flushed: BTreeSet<u64>,
     #[serde(default)]
     pub spent_names: Option<Box<SpentNames>>,
-    /// The kind that a first task in JSON had until it flushed. Its payload is still JSON.
+    /// The kind that a task in JSON had until it flushed. Its payload is still JSON.
     pub json_kind: Option<Kind>,
     /// The version that flushed, if it is a shipped first task, or else zero.
     #[serde(default)]
@@ -420,7 +420,7 @@ impl Task {
         self.history.as_ref().map_or(0, |history| history.flushed.len())
     }
 
-    /// Keeps a first task in JSON to the version that a worker with these `types` has. Another would
+    /// Keeps a task in JSON to the version that a worker with these `types` has. Another would
     /// give the names that this one flushes to other children.
     pub fn keep_to_version(&mut self, types: &TaskTypes) {
         if let Some(own) = types.reader_of_json(self.kind) {

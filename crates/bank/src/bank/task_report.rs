@@ -23,6 +23,9 @@ pub(crate) struct TaskReport {
     #[serde(default)]
     pub marks: Mark,
     pub tally: Tally,
+    /// What it adds to its job's [cost](super::cost), in microseconds of a slot.
+    #[serde(default)]
+    pub slot_us: u64,
     pub counters: Counters,
     pub outputs: Vec<Output>,
     /// A share for each reference in `outputs`.
@@ -71,6 +74,7 @@ impl TaskReport {
             share,
             marks: Mark::ZERO,
             tally,
+            slot_us: 0,
             counters,
             outputs,
             tables,

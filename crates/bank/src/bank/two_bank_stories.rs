@@ -50,6 +50,7 @@ fn ask(bank: &mut Bank, request: Request) -> Reply {
 fn submit(bank: &mut Bank, name: &str) -> JobId {
     let (name, (type_name, tables, payload, keeps_lemmas)) = (name.into(), Default::default());
     let request = Request::Submit {
+        patience_ms: None,
         name,
         type_name,
         kind: KIND,

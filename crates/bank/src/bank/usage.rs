@@ -50,6 +50,7 @@ impl Bank {
             audiences: _,
             names: _,
             epochs: _,
+            unfinished: _,
             // All but a few megabytes of these are in files.
             goals: _,
             lemmas: _,

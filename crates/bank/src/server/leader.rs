@@ -41,6 +41,8 @@ pub(super) struct Leader {
     pub feeds: Feeds,
     pub cancellations: RecentCancellations,
     pub readers: Readers,
+    pub absences: super::deserted::Absences,
+    pub counting: super::counting::Counting,
     pub reports: Reports,
     /// Only the first bank's is told anything.
     pub planner: Planner,

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 
+use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::Time;
 use allback_protocol::message::{FromBank, ToBank};
 use allback_protocol::summary::{JobSummary, MAX_JOBS, QueueSummary};
@@ -95,8 +96,15 @@ fn offers(bank: &Bank, random: &mut Rng) -> BTreeMap<JobId, Vec<Offer>> {
     }
     // A summary does not say of which types its tasks are.
     let are_alike = !bank.queues.is_mixed(&bank.directory);
-    for (&worker, identity) in bank.identities.live.iter().filter(|_| are_alike) {
-        for stock in identity.summary.1.stocks.iter().filter(|stock| stock.tasks > 1) {
+    // One machine with a model must not end the mixing among all the others.
+    let is_usual = |types: &TaskTypes| {
+        are_alike
+            || bank.queues.is_default_pool_alike && types.unpooled().count() == types.iter().len()
+    };
+    let usual = bank.identities.live.iter().filter(|(_, it)| is_usual(&it.profile.types));
+    for (&worker, identity) in usual {
+        let can_pass = |stock: &&JobSummary| stock.tasks > 1 && !bank.windows.is_shut(stock.job);
+        for stock in identity.summary.1.stocks.iter().filter(can_pass) {
             offers.entry(stock.job).or_default().push(Offer { from: Some(worker), stock: *stock });
         }
     }

@@ -13,7 +13,9 @@ mod balance;
 #[cfg(test)]
 mod caller_stories;
 mod cancellations;
+mod counting;
 mod deals;
+mod deserted;
 mod doubt;
 mod drains;
 mod duplicate_banks;

@@ -235,10 +235,12 @@ impl Leader {
             Query::JobNamed(name) => {
                 Answer::Jobs(jobs.named(name).and_then(status).into_iter().collect())
             }
-            Query::Job { job, wait: true } if jobs.is_open(*job) => {
+            Query::Job { job, wait: true } | Query::Attend(job) if jobs.is_open(*job) => {
                 return None;
             }
-            Query::Job { job, .. } => Answer::Jobs(status(*job).into_iter().collect()),
+            Query::Job { job, .. } | Query::Attend(job) => {
+                Answer::Jobs(status(*job).into_iter().collect())
+            }
             Query::Outputs { job: id, from } => {
                 let Some(job) = jobs.get(*id) else { return Some(Answer::Jobs(Vec::new())) };
                 if *from >= job.outputs().len() && job.verdict().is_none() {

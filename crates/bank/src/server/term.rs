@@ -37,6 +37,8 @@ impl Leader {
             feeds: Feeds::new(bank),
             cancellations: Default::default(),
             readers: Readers::default(),
+            absences: Default::default(),
+            counting: Default::default(),
             reports: Default::default(),
             planner: Planner::default(),
             relocate_at: None,
@@ -160,6 +162,7 @@ impl Leader {
             self.count_leases(state, listened);
             self.workers.move_workers(state);
             super::frontier::tend(&mut self.room, state, &mut self.proposals);
+            self.counting.tend(state, &mut self.proposals, now);
             self.homes.tend(state, &mut self.proposals, now);
             self.feeds.publish(&state.bank, &self.workers, &state.links, now);
             self.update_disk_lists(&state.bank, now);
@@ -182,6 +185,7 @@ impl Leader {
             self.outgrown.tend(&state.bank, &mut self.proposals, now);
             self.reports.expire(now);
             self.answer_held_back(state, now);
+            self.absences.tend(state, &self.readers, &mut self.proposals, listened);
             self.placer.handle_timeout(&state.bank.catalog, now);
             self.serve_placer(state, now);
             self.balance.is_stale = true;

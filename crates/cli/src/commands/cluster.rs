@@ -161,9 +161,11 @@ fn workers_table(cluster: &ClusterStatus) -> String {
 fn jobs_table(jobs: &[JobStatus]) -> String {
     let rows = jobs.iter().map(|job| {
         let (tasks, depth) = (count(job.tally.finished), count(job.tally.max_depth.into()));
-        [job.name.clone(), tasks, depth, count(job.results), job::state(job)]
+        let (unfinished, cost) = (count(job.unfinished), format!("{:.1}", job.slot_seconds));
+        [job.name.clone(), tasks, unfinished, depth, count(job.results), cost, job::state(job)]
     });
-    table([["JOB", "TASKS", "DEPTH", "RESULTS", "STATE"].map(Into::into)].into_iter().chain(rows))
+    let head = ["JOB", "TASKS", "UNFINISHED", "DEPTH", "RESULTS", "SLOT-SECONDS", "STATE"];
+    table([head.map(Into::into)].into_iter().chain(rows))
 }
 
 fn count(n: u64) -> String {

@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use allback::status::{JobStatus, Verdict, Wait};
-use allback::{Client, ClientOptions, Job};
+use allback::{Client, ClientOptions, DynamicTask, Job};
 use allback_protocol::text::{indented, one_line};
 use allback_prover::{Program, Shipped, Start};
 use anyhow::{Context, Result, bail};
@@ -37,6 +37,9 @@ pub struct SubmitArgs {
     /// That task, as JSON
     #[arg(default_value = "null")]
     payload: String,
+    /// Run that task in this pool of workers. Its children do not inherit that
+    #[arg(long, value_name = "NAME")]
+    pool: Option<String>,
     /// Then do as `allback wait` does
     #[arg(long)]
     wait: bool,
@@ -130,6 +133,7 @@ pub fn submit(args: SubmitArgs, out: Output) -> Result<Exit> {
                         json.clone().into(),
                         Vec::new(),
                     );
+                    let task = task.with_pool(args.pool.clone());
                     match client.submit_in_call(&args.job.name, &task, false, call) {
                         // That has voided the program's table, which can be put anew.
                         Err(allback::Error::Fenced) => {}
@@ -137,7 +141,10 @@ pub fn submit(args: SubmitArgs, out: Output) -> Result<Exit> {
                     }
                 }
             }
-            None => client.submit_json(&args.job.name, &args.task, &args.payload)?,
+            None => {
+                let task = DynamicTask::json(&args.task, &args.payload).with_pool(args.pool);
+                client.submit(&args.job.name, &task)?
+            }
         };
         // Watching needs no identity, so a wait of days has no lease to keep.
         client.leave();
@@ -269,6 +276,7 @@ pub fn to_text(job: &JobStatus) -> String {
         ("results", job.results),
     ];
     let if_any = [
+        ("tasks unfinished", job.unfinished),
         ("tasks parked", job.parked.tasks),
         ("runs replaced", tally.replaced.into()),
         ("shared goals", job.shared.goals),
@@ -282,7 +290,8 @@ pub fn to_text(job: &JobStatus) -> String {
         job.counters.iter().map(|(name, n)| [format!("  counter {name}"), n.to_string()]);
     let bounds =
         job.bounds.iter().map(|(name, best)| [format!("  bound {name}"), best.to_string()]);
-    let rows = output::table(counts.chain(counters).chain(bounds));
+    let cost = ["  slot-seconds".into(), format!("{:.3}", job.slot_seconds)];
+    let rows = output::table(counts.chain([cost]).chain(counters).chain(bounds));
     let parked = job.parked.reasons.iter().map(|reason| format!("\nparked: {}", indented(reason)));
     let parked = String::from_iter(parked);
     format!("job {}: {}\n{rows}{parked}", one_line(&job.name), indented(state(job)))

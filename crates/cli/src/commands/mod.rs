@@ -7,6 +7,7 @@ pub mod demo;
 pub mod drain;
 pub mod explain;
 mod faults;
+pub mod get;
 pub mod job;
 pub mod node;
 pub mod ready;

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use allback::{Client, LogOptions};
 use allback_monitor::Monitor;
-use anyhow::{Context, Result};
+use allback_protocol::pool;
+use anyhow::{Context, Result, ensure};
 
 use crate::exit::Exit;
 use crate::interrupt::Interrupts;
@@ -36,6 +37,9 @@ pub struct Args {
     /// With --slurm: the name or address by which those reach this machine [default: its host name]
     #[arg(long, env = "ALLBACK_ADVERTISE", value_name = "HOST")]
     advertise: Option<String>,
+    /// Put one of the workers into each of these pools. A name may be repeated
+    #[arg(long, env = "ALLBACK_POOLS", value_name = "NAME,...", value_delimiter = ',')]
+    pools: Vec<String>,
     /// Your worker program and its arguments. It is configured through its environment
     #[arg(last = true)]
     program: Vec<OsString>,
@@ -48,14 +52,27 @@ pub struct Args {
 }
 
 pub fn run(args: Args, out: Output, logging: &LogOptions) -> Result<Exit> {
-    let Args { dir, tls, slurm, advertise, program, local, monitor, allocations } = args;
+    let Args { dir, tls, slurm, advertise, pools, program, local, monitor, allocations } = args;
+    ensure!(pools.iter().all(|name| pool::is_name(name)), pool::RULE);
+    ensure!(pools.is_empty() || !slurm, "with --slurm, start a pool's workers yourself");
     let mut interrupts = Interrupts::catch()?;
     let (monitor, logging) = (Monitor::start(&monitor)?, Some(logging.clone()));
     let host = slurm.then(|| advertise.unwrap_or_else(allback_net::host_name));
-    let options =
-        local::Options { tls: tls || slurm, host, tables_only: slurm, program, logging, ..local };
+    let options = local::Options {
+        tls: tls || slurm,
+        host,
+        tables_only: slurm,
+        pools,
+        program,
+        logging,
+        ..local
+    };
     let owner = Owner::claim(Some(&dir), options.clone())?;
     let mut cluster = owner.cluster();
+    ensure!(
+        options.pools.len() <= cluster.count(Role::Worker),
+        "there are more --pools than --workers"
+    );
     cluster.status_page = Some(monitor.url());
     let allocations = slurm.then(|| allocate(&cluster, &options, &allocations)).transpose()?;
     let follow = allocations.as_ref().map(Allocations::follow);

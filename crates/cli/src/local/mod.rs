@@ -85,6 +85,9 @@ pub struct Options {
     /// Whether the workers here only keep tables, and others run the tasks.
     #[arg(skip)]
     pub tables_only: bool,
+    /// The pools of the first so many workers.
+    #[arg(skip)]
+    pub pools: Vec<String>,
     /// How many more workers a benchmark starts by itself, as machines.
     #[arg(skip)]
     pub machines: usize,

@@ -50,7 +50,7 @@ pub fn of(layout: &Layout, dir: &Path) -> Vec<Node> {
     let workers = layout.workers.iter().enumerate();
     let banks = layout.banks.len();
     replicas
-        .chain(workers.map(|(n, &port)| node(format!("worker-{n}"), Role::Worker, n % banks, port)))
+        .chain(workers.map(|(n, &port)| node(worker_name(n), Role::Worker, n % banks, port)))
         .collect()
 }
 
@@ -141,6 +141,9 @@ impl Node {
                 let memory_budget =
                     options.memory_budget.map_or((workers as u64) << 30, |budget| budget.0);
                 env.push(("ALLBACK_ALLOW_PROGRAMS", text(&options.allow_programs)));
+                let mut pools = options.pools.iter().enumerate();
+                let own = pools.find(|&(n, _)| worker_name(n) == self.name);
+                env.extend(own.map(|(_, pool)| ("ALLBACK_POOL", text(pool))));
                 env.push(("ALLBACK_CORES", text(&cores)));
                 env.push(("ALLBACK_SLOTS", text(&options.slots.unwrap_or(slots))));
                 env.push(("ALLBACK_MEMORY_BUDGET", text(&memory_budget)));
@@ -170,6 +173,10 @@ impl Node {
 fn niceness(workers: usize, cores: usize) -> i32 {
     // Each step takes a fifth off a thread's weight.
     (workers as f64 / (4 * cores) as f64).powf(1.5).log(1.25).clamp(0.0, 19.0) as i32
+}
+
+fn worker_name(n: usize) -> String {
+    format!("worker-{n}")
 }
 
 fn replica_name(bank: usize, replica: usize) -> String {

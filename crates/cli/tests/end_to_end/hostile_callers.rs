@@ -45,6 +45,7 @@ fn a_commit_with_a_long_name_or_list_gets_its_sender_fenced() {
             (name.into(), type_name.into(), Default::default());
         let kind = allback_protocol::kind::Kind(8);
         Request::Submit {
+            patience_ms: None,
             name,
             type_name,
             kind,

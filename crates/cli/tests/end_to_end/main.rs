@@ -17,8 +17,10 @@ mod contents;
 #[allow(dead_code, reason = "these tests only count what it finds")]
 #[path = "../../../../check/src/copies.rs"]
 mod copies;
+mod costs;
 mod crashes;
 mod docs;
+mod downloads;
 mod drains;
 mod duplicate_disks;
 mod early_results;
@@ -50,6 +52,7 @@ mod other_users;
 mod outages;
 mod output;
 mod pauses;
+mod pools;
 mod programs;
 mod provers;
 mod reading;
@@ -57,6 +60,7 @@ mod removals;
 mod replicas;
 mod resuming;
 mod roles;
+mod runs;
 mod s3_server;
 mod salvage;
 mod saving;

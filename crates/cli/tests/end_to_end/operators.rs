@@ -30,6 +30,13 @@ fn the_page_follows_a_job_through_a_crash_to_its_verdict() {
     let job = client.submit(name, &Do::Wait(gate.clone())).unwrap();
     let pid = gate.first_arrival();
     browser.expect("#jobs .chosen", name);
+    eventually("its task is counted, and its run charged", || {
+        let cell = |head| {
+            let column = format!("all('#jobs th').findIndex((th) => th.textContent === '{head}')");
+            browser.eval(&format!("Number(all('#jobs .chosen td')[{column}].textContent)"))
+        };
+        cell("Unfinished") == 1 && cell("Slot-seconds").as_u64() >= Some(1)
+    });
     browser.expect("#job .holding.task", &format!("process {pid}"));
     browser.expect("#tables-note", "1 live (1 MB), 0 freed, 3.01 MB on disks");
     eventually("both charts are drawn", || browser.eval("all('#job .line').length") == 2);
@@ -190,6 +197,6 @@ fn progress_is_live_on_a_terminal_and_plain_in_a_pipe() {
     assert!(live.code == Some(5) && live.stdout.matches("\x1b[2K").count() > 1, "{live:?}");
 }
 
-fn curl(args: &str) -> String {
+pub fn curl(args: &str) -> String {
     run(Command::new("curl").args(["--silent", "--noproxy", "*"]).args(args.split(' '))).stdout
 }

@@ -34,7 +34,7 @@ fn write_tree(turn: &Turn, weight: u32) -> PathBuf {
     folder
 }
 
-fn ship(up: &Up, words: &str, program: &Path, command: &[&str]) -> Ran {
+pub fn ship(up: &Up, words: &str, program: &Path, command: &[&str]) -> Ran {
     let mut submit = up.command(&format!("submit {words}"));
     run(submit.arg("--program").arg(program).arg("--").args(command))
 }

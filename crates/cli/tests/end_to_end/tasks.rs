@@ -72,6 +72,8 @@ fn worker_program() {
             .task::<Timed>()
             .task::<crate::memory::Eat>()
             .task::<crate::slots::Wide>()
+            .task::<crate::downloads::Proof>()
+            .task::<crate::pools::Visit>()
             .task::<Chore>()
             .task::<Talk>()
             .task::<crate::saving::Putter>()

@@ -62,6 +62,9 @@ pub struct Job {
     pub marks: Mark,
     /// The runtime's counts.
     pub tally: Tally,
+    /// What it has cost so far, in microseconds of a slot.
+    #[serde(default)]
+    pub slot_us: u64,
     /// The tasks' own counts.
     pub counters: BTreeMap<String, Counter>,
     /// What has come of its shared goals.

@@ -15,8 +15,8 @@ use serde_bytes::ByteBuf;
 
 use super::ring::End;
 use super::wire::{
-    Call, Child, Closing, Exception, Fault, Given, Method, Notice, Number, Output, Request, Source,
-    Table, Task,
+    Call, Child, Closing, Exception, FOREIGN, Fault, Given, Method, Notice, Number, Output,
+    Request, Source, Table, Task, complete,
 };
 use crate::copy::Name;
 use crate::mending::Lineage;
@@ -315,15 +315,15 @@ impl Calls<'_> {
     }
 
     fn task(&self, call: Call) -> Result<Prioritized, Fault> {
-        let Call { name, shape, arguments, tables, priority, slots, .. } = call;
+        let Call { name, shape, arguments, tables, options } = call;
         let (arguments, tables) = (arguments.into_vec(), self.held.tables(&tables)?);
-        let task = match self.program {
+        let task = match self.program.filter(|_| !shape.starts_with(FOREIGN)) {
             None => DynamicTask { name, shape, arguments, tables, priority: 0 },
             Some(it) => {
                 program::task(mending::shaped(&name, &shape), arguments, tables, &it.tables)
             }
         };
-        Ok(task.with_priority(priority).with_slots(slots))
+        Ok(complete(task, options))
     }
 }
 
@@ -342,7 +342,8 @@ fn add<T>(next: &mut Number, to: &mut HashMap<Number, T>, it: T) -> Number {
 }
 
 fn place(call: &Call) -> Place {
-    call.key.map_or(Place::Anywhere, Place::Key)
+    let (_, key, ..) = call.options;
+    key.map_or(Place::Anywhere, Place::Key)
 }
 
 fn answer(value: impl Serialize) -> Result<ByteBuf, Fault> {

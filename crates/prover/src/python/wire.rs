@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use allback::{Error, Refusal, Role, Score, StoreError, TableId};
+use allback::{DynamicTask, Error, Prioritized, Refusal, Role, Score, StoreError, TableId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -15,7 +15,7 @@ pub use crate::output::{Body, Output};
 /// The process's first and only line. The worker answers with the file of their [rings](super::ring).
 ///
 /// Raise the number with any change here or there: the command and the package may be installed apart.
-pub const GREETING: &str = "allback python 4";
+pub const GREETING: &str = "allback python 5";
 
 /// Names a table, a view, a writer or a pending table that the worker holds for the process. None is used twice.
 pub type Number = u64;
@@ -122,9 +122,22 @@ pub struct Call {
     pub shape: String,
     pub arguments: ByteBuf,
     pub tables: Vec<Number>,
-    pub priority: f64,
-    pub key: Option<u64>,
-    pub slots: u32,
+    pub options: Options,
+}
+
+/// A task's priority, key, slots and pool.
+pub type Options = (f64, Option<u64>, u32, Option<String>);
+
+/// Comes before the shape of a task that Python knows only by name. That is no part of a shipped program.
+pub const FOREIGN: &str = "\0foreign ";
+
+/// A task from Python, as it is spawned or submitted.
+pub fn complete(mut task: DynamicTask, options: Options) -> Prioritized {
+    if let Some(shape) = task.shape.strip_prefix(FOREIGN) {
+        task.shape = shape.into();
+    }
+    let (priority, _, slots, pool) = options;
+    task.with_priority(priority).with_slots(slots).with_pool(pool)
 }
 
 #[derive(Serialize, Deserialize)]
@@ -202,6 +215,7 @@ impl From<Error> for Fault {
             | Error::Net(_) => Exception::Unreachable,
             Error::Oversized(_)
             | Error::BadName(_)
+            | Error::BadPool(_)
             | Error::NotANumber
             | Error::OverLimit(_)
             | Error::Table(OverBudget { .. } | OutOfRange { .. } | TooLarge(_)) => {

@@ -40,6 +40,7 @@ impl Finishing<'_> {
             Needs::default(),
             now,
         );
+        self.tasks.meter.start(run.0, &self.tasks.held[run.0].call.label, now);
         self.finish(at, effects, Outlets::NONE);
         run
     }

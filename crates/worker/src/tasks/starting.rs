@@ -119,6 +119,7 @@ impl Starting<'_> {
         );
         self.tasks.turns.start(self.tasks.held[at].call.label.job);
         self.tasks.held[at].state = State::Running { since: now };
+        self.tasks.meter.start(at, &self.tasks.held[at].call.label, now);
         self.tasks.running += 1;
         Run(at)
     }

@@ -53,6 +53,14 @@ impl Stopping<'_> {
         }
     }
 
+    /// Charges a run's job for the rest of its time. Call it before [`Stopping::stop`].
+    pub fn stop_meter(&mut self, &Run(at): &Run, now: Time) {
+        let Tasks { held, speculations, meter, .. } = &mut *self.tasks;
+        let loan =
+            held[at].speculation.map(|no| &mut speculations[no]).filter(|it| it.is_on_loan());
+        meter.stop(at, loan.map(|loan| &mut loan.cost), now);
+    }
+
     /// Frees the run's slot. Gives the task and when it started, unless it was abandoned.
     pub fn stop(&mut self, Run(at): Run, now: Option<Time>) -> Option<(usize, Time)> {
         self.tasks.running -= 1;

@@ -47,19 +47,23 @@ impl RunsAhead<'_> {
         }
         let run = self.worker.start_next(now)?;
         self.worker.slots.start_ahead(now);
+        self.worker.tasks.meter.put_ahead(run.0, now);
         Some(run)
     }
 
     /// Gives a free slot to a run that has started ahead, if `take` still finds one.
-    pub fn seat_run_ahead<T>(&mut self, take: impl FnOnce() -> Option<T>) -> Option<T> {
+    pub fn seat_run_ahead(&mut self, take: impl FnOnce() -> Option<Run>, now: Time) -> Option<Run> {
         let run = (self.worker.slots.ahead() > 0 && self.worker.free_slots() > 0).then(take)??;
         self.worker.slots.end_ahead();
+        self.worker.tasks.meter.set_seated(run.0, true, now);
+        self.worker.tasks.meter.seat_all_but(self.worker.slots.ahead(), now);
         Some(run)
     }
 
     /// Like [`Worker::finish`], for a run that ended a moment ago, and whose slot a run ahead has taken.
     pub fn finish_late(&mut self, run: Run, effects: &mut Effects, now: Time) {
         self.worker.slots.end_ahead();
+        self.worker.tasks.meter.seat_all_but(self.worker.slots.ahead(), now);
         // Its waits before and after say nothing of how long such tasks take.
         if let Some(took) = effects.took {
             self.worker
@@ -77,6 +81,7 @@ impl RunsAhead<'_> {
 
     /// Has a task wait again that started ahead, and whose code has not run.
     pub fn put_back(&mut self, run: Run, now: Time) {
+        self.worker.tasks.stopping().stop_meter(&run, now);
         self.worker.slots.end_ahead();
         if let Some((at, _)) = self.worker.tasks.stopping().stop(run, None) {
             self.worker.tasks.enqueue(at, self.worker.tasks[at].keyed);

@@ -2,6 +2,7 @@
 
 use allback_protocol::commit::{ChildrenDigest, Request};
 use allback_protocol::link::Time;
+use allback_protocol::task::Kind;
 use allback_protocol::window::Pause;
 
 use super::waiting::Sends;
@@ -56,6 +57,12 @@ impl Checkpoints<'_> {
         tasks.holding().take_step(at, Step::Stage(staging), now);
         self.worker.loans().settle_loans(now);
         ticket
+    }
+
+    /// The kind of an heir that is to stay in the pool of the task of `run`.
+    pub fn in_pool_of(&self, run: &Run, heir: Kind) -> Kind {
+        let tasks = &self.worker.tasks;
+        heir.in_pool(tasks.types().pool_of(tasks[run.0].call.label.kind))
     }
 
     /// The version under which an earlier run of the same task has flushed, if any has.

@@ -29,7 +29,8 @@ impl Worker {
         if self.lifecycle.stage() == Stage::Ended || !self.session.is_ready() {
             return Time::MAX;
         }
-        self.news().map_or(Time::MAX, |news| self.policy.commit_at(&news, &self.situation()))
+        let for_news = self.news().map(|news| self.policy.commit_at(&news, &self.situation()));
+        for_news.unwrap_or_else(|| self.tasks.meter.due_at())
     }
 
     /// What a commit would say now, if anything.
@@ -109,6 +110,7 @@ impl Committer<'_> {
             leaving: self.worker.can_leave(),
             cleared: self.worker.borrower.cleared(),
             taken_back: self.worker.lender.take_counts(),
+            slot_us: self.worker.tasks.meter.take_for_commit(now),
             hindrances: self.worker.backoff.take_hindrances(),
             outgrowths: std::mem::take(&mut self.worker.outgrowths),
             reserved_ids: self.worker.reserved_ids.len(),

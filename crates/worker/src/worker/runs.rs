@@ -108,6 +108,7 @@ impl Worker {
     pub fn finish(&mut self, run: Run, effects: &mut Effects, now: Time) {
         self.tasks.marks.finish(run.0, effects);
         let is_suspect = self.is_suspect(&run);
+        self.tasks.stopping().stop_meter(&run, now);
         if let Some((at, since)) = self.tasks.stopping().stop(run, Some(now)) {
             let lasted = now.saturating_sub(since);
             self.timing.record(
@@ -148,6 +149,7 @@ impl Worker {
             return run;
         }
         self.tasks.marks.finish(run.0, effects);
+        self.tasks.stopping().stop_meter(&run, now);
         let (at, since) = self.tasks.stopping().stop(run, Some(now)).expect("it is not abandoned");
         let lasted = now.saturating_sub(since);
         self.timing.record(lasted, lasted, effects.tally.finished);
@@ -162,6 +164,7 @@ impl Worker {
 
     /// The run has failed. Its bank decides when and where the task runs again, if at all.
     pub fn fail(&mut self, run: Run, blame: Blame, mut error: String, now: Time) {
+        self.tasks.stopping().stop_meter(&run, now);
         if let Some((at, since)) = self.tasks.stopping().stop(run, None) {
             self.tasks.reporting().note_failure(at, now.saturating_sub(since));
             limits::shorten(&mut error);

@@ -170,6 +170,7 @@ impl WaitingRuns<'_> {
         let leave = self.leave_slot(if is_favoured { u32::MAX } else { limit }, now);
         let wait = Wait { what, is_seated: leave.keeps_slot(), since: now, stuck_since: now };
         self.worker.waits.by_run.insert(run.0, wait);
+        self.worker.tasks.meter.set_seated(run.0, leave.keeps_slot(), now);
         leave
     }
 
@@ -309,6 +310,7 @@ impl WaitingRuns<'_> {
             ((self.slots_taken(), self.worker.timing.slots()), self.worker.is_abandoned(run));
         let (left_at, has_bytes_since) =
             self.worker.slots.come_back(leave, counts, is_abandoned, now)?;
+        self.worker.tasks.meter.set_seated(run.0, true, now);
         self.worker.tasks.time_wait(run, has_bytes_since.saturating_sub(left_at));
         // The wait says nothing of how long such tasks take, and so of how much work waits here.
         self.worker

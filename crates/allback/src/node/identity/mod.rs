@@ -414,6 +414,22 @@ impl Identity {
         self.ask(|worker, now| worker.bank_link().request(request, tables, now))
     }
 
+    /// Like [`Identity::request`], for a client, and it needs no thread to wait.
+    pub async fn send(
+        self: &Arc<Self>,
+        request: Request,
+        tables: Handles,
+    ) -> Result<Outcome, Error> {
+        self.check(&tables)?;
+        let mut ended = self.ended.subscribe();
+        let answer = self.begin_asking(|it, now| it.bank_link().request(request, tables, now));
+        tokio::select! {
+            biased;
+            outcome = answer => into_result(outcome.ok()),
+            _ = ended.wait_for(|&ended| ended) => Err(Error::Fenced),
+        }
+    }
+
     /// Refuses handles for which the bank holds no share in this identity's name.
     #[inline]
     pub fn check(&self, handles: &[Handle]) -> Result<(), Error> {

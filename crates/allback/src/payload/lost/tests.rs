@@ -242,8 +242,8 @@ fn one_lacked_field_is_found_at_the_end_of_a_large_result() {
 #[test]
 fn a_first_task_in_json_lacks_no_field_either() {
     let json = br#"{"inner": {"kind": "A", "proof": 1}}"#;
-    assert!(decode_json::<In<Tagged<Old>>>(json).is_ok());
-    let error = decode_json::<In<Tagged<New>>>(json).err().unwrap();
+    assert!(decode_json::<In<Tagged<Old>>>(json, &mut Default::default()).is_ok());
+    let error = decode_json::<In<Tagged<New>>>(json, &mut Default::default()).err().unwrap();
     assert_eq!(error.to_string(), "the type has no field `proof`");
 }
 
@@ -376,8 +376,11 @@ fn a_lacked_field_is_found_beside_an_alias_in_a_set_in_a_key_and_beside_a_random
         #[serde(default = "fastrand::f64")]
         stamp: f64,
     }
-    assert!(decode_json::<Tagged<Stamped>>(br#"{"kind": "A"}"#).is_ok());
-    assert!(decode_json::<Tagged<Stamped>>(br#"{"kind": "A", "proof": 1}"#).is_err());
+    assert!(decode_json::<Tagged<Stamped>>(br#"{"kind": "A"}"#, &mut Default::default()).is_ok());
+    assert!(
+        decode_json::<Tagged<Stamped>>(br#"{"kind": "A", "proof": 1}"#, &mut Default::default())
+            .is_err()
+    );
 }
 
 #[test]

@@ -4,7 +4,6 @@
 //! children carry another program. Banks store these digests, so a change here fails the tasks that it finds running.
 
 use allback_protocol::commit::ChildrenDigest;
-use allback_protocol::kind::{Kind, SHIPPED};
 use allback_protocol::task::Place;
 use allback_worker::{Call, Handle};
 
@@ -84,7 +83,11 @@ fn digest(child: &Call, form: shape::Form, of_table: Tables) -> u64 {
     let (kind, value) = (child.label.kind, take_origins(&child.payload, &child.tables));
     let tables = Vec::from_iter(child.tables.iter().map(of_table));
     let by_value = match form {
-        shape::Form::Dynamic => dynamic(kind, value, &tables),
+        shape::Form::Dynamic => dynamic(false, value, &tables),
+        shape::Form::Shipped => dynamic(true, value, &tables),
+        shape::Form::Json => {
+            json::digest(value).map(|text| tables.iter().copied().fold(text, join))
+        }
         shape::Form::Ordered => None,
         shape::Form::Unordered(survey) => survey(value, &mut child.tables.clone(), &tables),
     };
@@ -99,10 +102,10 @@ fn digest(child: &Call, form: shape::Form, of_table: Tables) -> u64 {
 }
 
 /// Leaves out its version, its priority and its programs.
-fn dynamic(kind: Kind, value: &[u8], mut tables: &[u64]) -> Option<u64> {
+fn dynamic(is_shipped: bool, value: &[u8], mut tables: &[u64]) -> Option<u64> {
     let (name, arguments) = DynamicTask::peek(value)?;
     let mut bare = name;
-    if kind.without_results() == Kind::of(SHIPPED) {
+    if is_shipped {
         bare = name.trim_end_matches(DynamicTask::EARLIER_PROGRAM);
         let programs = 1 + (name.len() - bare.len()) / DynamicTask::EARLIER_PROGRAM.len();
         tables = &tables[..tables.len().checked_sub(programs)?];
@@ -118,7 +121,7 @@ fn dynamic(kind: Kind, value: &[u8], mut tables: &[u64]) -> Option<u64> {
 fn a_shipped_childs_digest_depends_on_its_arguments_and_tables_but_not_on_its_program() {
     let of = |name: &str, arguments: &str, tables: &[u64]| {
         let value = allback_protocol::codec::encode(&(name, arguments, tables));
-        dynamic(Kind::of(SHIPPED), &value, tables).unwrap()
+        dynamic(true, &value, tables).unwrap()
     };
     let first = of("helper@=1", "1 2", &[1, 2, 100]);
     assert_eq!(first, of("helper@=2 +", "1 2", &[1, 2, 100, 101]));

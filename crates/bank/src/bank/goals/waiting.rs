@@ -53,6 +53,10 @@ impl JobGoals {
         self.waiting.values().flatten()
     }
 
+    pub fn count(&self) -> usize {
+        self.waiting.values().map(Vec::len).sum()
+    }
+
     /// The size of those that wait.
     pub fn bytes(&self) -> usize {
         self.bytes

@@ -119,6 +119,7 @@ impl TwoBanks {
         let (name, kind, call) = (name(), Kind(8), Some(call));
         #[rustfmt::skip]
         let request = Request::Submit {
+patience_ms: None,
             name, type_name, kind, tables, likeness, payload, keeps_lemmas, parks, call, earliest, extra_slots,
         };
         request

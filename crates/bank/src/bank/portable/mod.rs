@@ -216,6 +216,7 @@ impl Unfinished {
         bank.jobs.make_room_for_all(&bank.rules);
         bank.lemmas.blobs_mut().attach(unchanged).map_err(invalid)?;
         bank.channels.measure();
+        bank.identities.live.values_mut().for_each(|identity| identity.tasks.recount());
         bank.suspensions.lose_pages();
         Ok((codec::encode(&bank), bank.all_blobs()))
     }

@@ -271,6 +271,7 @@ fn begin(
     // The sum is taken as it was recorded, so a task that went missing on the way here keeps the job from being done.
     let mut report = marks::report(bank.ledger.split(&mut share), record.marks + -first.mark());
     report.tally = record.tally;
+    report.slot_us = record.slot_us;
     counters.iter().for_each(|(name, &counter)| report.counters.count(name, counter));
     bank.jobs.open(job, name, first, record.submitted_unix_ms);
     *bank.jobs.resumed_mut(job).expect("it is open") =

@@ -291,6 +291,7 @@ fn copy(table: TableId) -> Vec<Page> {
     let parked = History { parked: Some("it broke".into()), ..History::default() };
     let (type_name, payload, likeness, tally, shared) = Default::default();
     let job = Job {
+        slot_us: 0,
         name: "job".into(),
         first_task: FirstTask { type_name, kind: KIND, payload, likeness, call: Some(77) },
         keeps_lemmas: true,

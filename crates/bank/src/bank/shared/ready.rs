@@ -45,6 +45,10 @@ impl ReadyGoals {
         self.window
     }
 
+    pub fn held(&self) -> usize {
+        self.held.len()
+    }
+
     pub fn has_held(&self) -> bool {
         !self.held.is_empty()
     }

@@ -52,6 +52,7 @@ impl Home {
         let name = name.to_string();
         #[rustfmt::skip]
         let request = Request::Submit {
+patience_ms: None,
             name, type_name, kind, tables, likeness, payload, keeps_lemmas, parks, call, earliest: Vec::new(),
 extra_slots,
         };
