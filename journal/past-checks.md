@@ -402,3 +402,9 @@ With seed 228339038, nine at a time on 32 quiet cores, 161 of 164 scenarios pass
 | `full-disks` | A `submit` was refused for lack of room on a replica's disk, as the manual says. The check expects it to wait. |
 | `links-shared-faults` | Two jobs ran nothing for 6.0 and 7.3 s, while 16 workers filled one link of 10 MB/s. |
 | `links-between-banks` | Two verdicts took 5.2 and 6.0 s, on links of 0.5 MB/s. That is below [P5's floor](promises.md). |
+
+## The check once confused its own runs
+
+At 451de958, `hung-disks` reported 155 violations of P1, and more of P2 and P3. The first came before any fault. Two jobs' results named the same run, which two workers had begun in the same microsecond.
+`fastrand` seeds each thread from the clock and the thread's number, so those two threads drew the same 194 numbers. With one worker's numbers told apart, the same record passed the same judge.
+Runs are now numbered by the system's randomness.

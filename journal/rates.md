@@ -33,6 +33,41 @@ The same, with seeds 8201, 8202 and 8203. Only the first had a quiet host.
 
 `lemmas` lost 14 to 28% in each turn, and `scatter` 2 to 9%. The search of 10 ms gained 3% on the quiet host, and lost 14 and 20% on the crowded one. We have traced none of these.
 
+## At 1d1a2d13
+
+This and the next commits led to [5ad6e15e](unlanded-work.md).
+The same, with seeds 9601, 9602 and 9603, on a quiet host. Rates are in thousands of tasks a second.
+
+| | fac8da89 | 1d1a2d13 | banks' µs a task, before | after |
+|---|---|---|---|---|
+| `search`, 10 ms | 46.4, 46.4, 41.4 | 42.5, 42.6, 39.1 | 31, 31, 33 | **71, 81, 77** |
+| `search`, 0.5 ms | 248, 225, 292 | 209, 211, 230 | 6.0, 6.6, 5.0 | 9.3, 9.2, 8.5 |
+| `scatter` | 740, 747, 819 | **602, 584, 611** | 6.8, 6.7, 6.1 | 8.8, 8.9, 8.5 |
+| `uts`, millions | 54.6, 49.9, 53.1 | 63.4, 68.5, 65.7 | | |
+| the same, over rayon's rate | 0.32, 0.30, 0.29 | 0.37, 0.39, 0.38 | | |
+| `lemmas` | 116, 128, 155 | 89, 103, 98 | 27, 26, 22 | 39, 35, 35 |
+| `chain`, ms a hop | 0.167, 0.160, 0.140 | 0.140, 0.136, 0.135 | | |
+| `relay --depth 500`, ms a hop | 0.89, 0.56, 0.75 | 12.4, 7.3, 6.5 | | |
+
+In each turn `scatter` lost 19 to 25%, `lemmas` 20 to 37%, and the searches 6 to 21%. The banks' time for a task rose far more than the workers'.
+At dcc839bd, [on a crowded host](../docs/performance.md#rates), `scatter` had looked level.
+
+Python's empty tasks are four to six times slower than when they [ran inside the worker](../docs/performance.md#beside-ray-dask-and-celery), and its keyed hop takes 5 to 6 ms where it took 1.2 to 2.0.
+Those were other VMs, and the chain now had 200 hops and not 500. We have not traced the hop.
+
+## Against 6b514bc1
+
+That commit is from before owners, costs, sticky keys, pools and kept slots. This was another VM on a quiet host, with seeds 9611 to 9613.
+
+| | 6b514bc1 | 57a86aa2 | banks' µs a task, before | after |
+|---|---|---|---|---|
+| `search`, 10 ms | 44.7, 40.7, 47.5 | 44.4, 39.3, 47.6 | 71, 54, 35 | 87, 48, 36 |
+| `search`, 0.5 ms | 252, 237, 245 | 280, 268, 228 | 7.3, 7.7, 7.3 | 6.7, 7.0, 8.4 |
+| `scatter` | 818, 762, 683 | 753, 697, 670 | 6.3, 6.8, 7.4 | 6.8, 7.3, 7.7 |
+
+We had suspected those features of the whole loss above. Together they cost `scatter` 2 to 8%, and the searches nothing that these runs show. The rest is probably older, and has not been traced.
+Commit 2d3e3c94, which spares a lone job the search for its turn, is in neither run.
+
 ## Against 83d1aa16
 
 That commit is from before [loans within a bank](local-loans.md) and [flat unsaved tables](flat-unsaved-tables.md). Much else changed between the two, so no row is the cost of one change.
@@ -60,3 +95,24 @@ Time over the bound, with all ten at once on 32 cores. The host was crowded duri
 | 7301 | 1.17 | 1.15 | 1.13 | 1.16 | 1.26 | 1.25 | 1.18 | 1.66 | 1.22 | 1.63 |
 | 7302 | 1.10 | 1.08 | 1.07 | 1.08 | 1.14 | 1.10 | 1.13 | 1.47 | 1.10 | 1.40 |
 | 7303 | 1.09 | 1.10 | 1.08 | 1.07 | 1.13 | 1.10 | 1.08 | 1.39 | 1.13 | 1.47 |
+
+## Weather at 57a86aa2
+
+Eight kinds ran at once, with seeds 9611 to 9613, each on four cores of its own. Two of the 24 had no verdict after 110 s. Both had `churn` and seed 9613, and their logs were not kept.
+
+| kind | time over the bound | target |
+|---|---|---|
+| `calm` | 1.08, 1.10, 1.09 | |
+| `broken` | 1.10, 1.10, 1.10 | 1.3 |
+| `slow` | 1.09, 1.11, 1.08 | 1.3 |
+| `pool` | 1.08, 1.09, 1.10 | 1.4 |
+| `hog` | 1.08, 1.11, 1.08 | |
+| `memory` | 1.50, 1.63, 1.58 | 1.35: **missed** |
+| `churn` | 1.09, 1.08, **no verdict** | |
+| `churn,pool,replicas,move` | 1.24, 1.23, **no verdict** | 1.4 |
+
+`churn` alone with that seed then stood still in a test build too. Four machines that had had no notice were fenced within 1.6 s, which is less than a lease, so no repair could begin between them. From four seconds later, readers waited for tables without a copy, and six stayed live.
+We did not list those tables' disks, or repeat the run with `move`. The benchmark does not keep its draws within the failure model, and such a loss looks like a hang in it.
+
+Shortly before, a test build with seed 9512, two or three at a time, gave `broken` 1.24, `outage` 1.10, `slow` 1.07, `pool` 1.15, `hog` 1.10 and `memory` 1.46. Alone on four cores, `memory` took 1.25, and 1.30 with seed 9513.
+We do not know why it took 1.50 to 1.63 here.

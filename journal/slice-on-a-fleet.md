@@ -6,8 +6,9 @@ On 32 cores the main job's shape uses 89 to 91% of its slots, but its tables cro
 
 1. With full-size tables on 118 machines, how long does each chain spend making, saving and queueing, and does the largest of those yield? That is the fleet on which fac8da89 used 70%.
 2. Does the whole slice keep its slots busy on about 1,000 machines, under faults? allback had never run on more than 250.
+3. The first such run was cut off. Does the slice reach an exact verdict at that size, are its tables freed, and where do its chains lose their time? 800 machines are the most that leave time for that.
 
-**Both aims were missed: 66% for 85, and 65% for 95.** One small change stayed.
+**Both aims were missed: 66% for 85, and 61% for 95.** The verdicts were exact. One small change stayed.
 
 ## The quarter
 
@@ -72,10 +73,36 @@ Its leading chain took 0.57 s a level, where all must take 0.43. So the banks an
 
 The run was cut off at 245 s, with 14,769,483 tasks counted, because our time on the machines ran out: to start them took 13 minutes, the job began seven minutes after that, and we had allowed for 26 in all.
 Its traces went with them, so we cannot say why it was slower than predicted, or confirm the kill of a leader that was set for 130 s. At this size the tunnels delay the first packet between two machines, and three machines lacked some links.
-A next run should fetch as it goes.
+
+## The slice on 800 machines, to its verdict
+
+Seed 7202 on 6b514bc1, with five workers on each machine. One prepared command started all, from a compressed program, so the job began under three minutes after the machines were up.
+
+It was `done` after 389 s with exactly 22,000,000 tasks and the right checksum, and its last table was freed 26 ms later. Six machines were destroyed, eight failed every task, and the first bank's leader was killed at 167 s.
+30 workers were fenced, as many as those six machines had, and 3,957 tasks were requeued. That is 61% of the live slots.
+
+| seconds | tasks a second, of 92,000 | |
+|---|---|---|
+| 0 to 9 | 0 | The root makes and saves two tables. |
+| 10 to 86 | 83,000 to 91,000 | Its bush fills the slots. The deepest task gains 0.9 levels a second. |
+| 86 to 327 | 23,000 to 83,000, and 55,000 on average | The chains release the work. The deepest gains 1.9. |
+| 327 to 389 | 29,000 | The first chain has ended. |
+
+| a chain's seconds | saving | queueing | making | working |
+|---|---|---|---|---|
+| 370 | 217 | 79 | 52 | 22 |
+| 338 | 194 | 76 | 42 | 26 |
+| 325 | 171 | 95 | 38 | 21 |
+| 316 | 189 | 59 | 45 | 24 |
+
+**Our guess that saves would be quicker on more machines was wrong.** A chain puts about 50 tables, so a save took about 4 s here too, though transfers should seldom meet. We did not trace them.
+The tunnels' delay before a new peer's first packet, and hosts that share their links among our VMs, would both explain it.
+
+For 95% every chain must end within 235 s. The slowest would need saves of 1.6 s, which is what plain TCP needs for one unsynced copy between the slower of these VMs.
+No order of tasks can get there: with no queueing at all it takes 290 s, which is 77%.
 
 ## What is left to try
 
 - A put that returns at once, while the first call that passes the table on waits for it. P5 holds, since a task is running. The root's two saves would overlap, which is worth about 2%.
-- A bank that tells its workers which families are wide, so that the root's bush fills the gaps that the chains leave. By the chains' later pace that is worth up to 25 s.
+- A bank that tells its workers which families are wide, so that the root's bush fills the gaps that the chains leave. By the chains' later pace that is worth up to 25 s of the quarter, and 40 of the slice.
 - The root's table of 452 MB was fetched by all 118 machines, which is half of all fetches. A worker fetches at its second miss, however cheap the reads are.
