@@ -9,8 +9,6 @@ from ._task import Call, Child, Options
 
 _T = TypeVar("_T")
 
-_T = TypeVar("_T")
-
 @final
 class TableRef:
     """A reference to a table: immutable bytes, saved in the cluster."""

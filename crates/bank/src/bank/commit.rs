@@ -271,7 +271,10 @@ fn flush(
     let Some(task) = identity.tasks.get_mut(&parent) else { return Vec::new() };
     if task.flushes() == 0 {
         task.keep_to_version(&identity.profile.types);
-        task.history.get_or_insert_default().flushed_as = version;
+        // The name of any other shipped task has its shape.
+        if task.depth == 0 {
+            task.history.get_or_insert_default().flushed_as = version;
+        }
     }
     let staged = identity.staged.get_mut(&parent);
     let children = staged.map(Staged::take_children).unwrap_or_default();

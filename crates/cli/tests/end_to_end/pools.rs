@@ -128,3 +128,45 @@ fn a_shipped_prover_asks_for_a_pool() {
     let counters = done(&up.client().job("it").unwrap()).counters;
     assert_eq!(Vec::from_iter(counters.keys()), ["0@gpu", "1@", "2@gpu"]);
 }
+
+/// Flushes its first child and takes a checkpoint. The next run flushes the second under the same name.
+#[derive(Serialize, Deserialize)]
+pub struct Reflush {
+    /// Each is a [`Visit`] in JSON.
+    children: Vec<String>,
+    by_name: bool,
+}
+
+impl Task for Reflush {
+    const NAME: &'static str = "pools.reflush";
+
+    fn run(mut self, cx: &mut Context) -> Result<(), TaskError> {
+        let child = self.children.remove(0);
+        match self.by_name {
+            true => cx.spawn(&DynamicTask::json(Visit::NAME, &child))?,
+            false => cx.spawn(&serde_json::from_str::<Visit>(&child)?)?,
+        }
+        if let Err(error) = cx.flush(0) {
+            return Ok(cx.emit(&error.to_string())?);
+        }
+        if self.children.is_empty() {
+            return Ok(());
+        }
+        cx.checkpoint(&self)?;
+        Err("it pauses".into())
+    }
+}
+
+#[test]
+fn a_repeated_flush_compares_the_whole_of_a_child_that_is_in_a_pool_or_in_json() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--workers 2 --banks 1 --pools gpu");
+    let first = r#"{"name": "a", "pool": "gpu", "children": []}"#;
+    let equal = r#"{"children": [], "pool": "gpu", "name": "a"}"#;
+    let other = r#"{"name": "a", "pool": "gpu", "children": [{"name": "b"}]}"#;
+    for (by_name, second) in [(false, equal), (false, other), (true, equal), (true, other)] {
+        let task = Reflush { children: vec![first.into(), second.into()], by_name };
+        let outcome = up.client().run::<String>(&task).unwrap();
+        assert_eq!(outcome.results.len(), usize::from(second == other), "{by_name} {second}");
+    }
+}

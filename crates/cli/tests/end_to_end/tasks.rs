@@ -74,6 +74,7 @@ fn worker_program() {
             .task::<crate::slots::Wide>()
             .task::<crate::downloads::Proof>()
             .task::<crate::pools::Visit>()
+            .task::<crate::pools::Reflush>()
             .task::<Chore>()
             .task::<Talk>()
             .task::<crate::saving::Putter>()
