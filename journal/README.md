@@ -102,6 +102,9 @@ All the decisions follow by subject.
 - [Slowing down without collapse](overload.md): eight ways in which a shortage of cores made more work.
 - [When cores are the limit](when-cores-are-the-limit.md): what a blocking task costs, and twelve attempts to make it less.
 - [Threads and a worker's state](threads.md): why no thread owns it, runs that start ahead, and three needless wake-ups.
+- [Owners, weights and deadlines](owners.md): settings travel ahead of tasks, and the limit on slots that was left out.
+- [Small jobs](small-jobs.md) start at once, in slots that are kept from jobs which want more than their share.
+- [Keys that stick](sticky-keys.md) are dealt in turn, and their tasks wait at the bank.
 - [One scheduler](scheduler.md), outside the safety code, and why 4,000 slots stood idle.
 - [The customer's slice](slice.md) with tables of their real size, and what still holds it back.
 - [The slice on 118, 800 and 1,000 machines](slice-on-a-fleet.md): where its chains' time goes, and seven attempts. [Earlier fleets](earlier-fleets.md).

@@ -98,7 +98,7 @@ For an hour nothing paced the commits at all: a merge had dropped the two lines 
 None of this is a promise: it decides how soon a task runs, never whether. A running task is never
 interrupted, so a job of hour-long tasks keeps its slots until they end.
 
-**Between jobs.** A free slot goes to the job that has the fewest of that worker's slots, and among
+**Between jobs** of one [owner](owners.md) and weight. A free slot goes to the job that has the fewest of that worker's slots, and among
 equals to the one that has had the least time there. So jobs share time, not numbers of tasks. All
 jobs weigh the same, and a job's scopes get no turns of their own. A worker that has tasks of more
 than 32 jobs takes them in turn, a task each. The order among equals differs from one worker to the next, and with each restart.

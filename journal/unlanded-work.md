@@ -24,8 +24,10 @@ A merge would also have gone wrong without a conflict:
 | [`allback get`, asyncio and Rust's `run`](web-services.md) | 350, 342 and 145 |
 | [Pools, and tasks by name](pools.md) | 123 |
 | [What a job cost](cost.md) | 277 |
+| [Owners, weights and deadlines](owners.md) | 1,109, with the limit on slots |
+| [Sticky keys](sticky-keys.md) | 355 |
+| [Slots for small jobs](small-jobs.md) | 1,139 |
 
-Its owners, weights and deadlines (1,109 lines), sticky keys (355) and slots for small jobs (1,139) all change the ready queue, so they are a port of their own.
 Together the features [cost `scatter` 5 to 13%](price-of-a-service.md), half of that for [table ids](table-ids.md) that the code had anyway.
 
 ## What was left out

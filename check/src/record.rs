@@ -325,6 +325,10 @@ pub enum Entry {
         due: Time,
         grace: Time,
     },
+    /// A small job that was submitted at `since` has its verdict.
+    Answered {
+        since: Time,
+    },
     /// The cluster denies something that it had confirmed.
     Missing {
         what: String,
@@ -624,6 +628,7 @@ pub struct Stint {
     pub worker: String,
     pub since: Time,
     pub slots: u32,
+    pub key: Option<u64>,
     pub pool: Option<String>,
 }
 

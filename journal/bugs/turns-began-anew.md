@@ -5,7 +5,7 @@ that each begin with the oldest job, and end before the newest has had a turn. A
 
 **Cause:** a new worker has given no job any time, so all are equal, and the lowest id went first. With more than 32 jobs it took them in the order of their ids, from wherever its first task was.
 
-**Fix:** a worker orders equals by a hash of the job and of its own serial, which is new at every join. With more than 32 jobs the serial decides where its first round begins.
+**Fix:** a worker orders equals by a hash of the job and of its own serial, which is new at every join.
 So a job's chance of a turn is the part of a round that the worker lasts for. It is a chance, not a bound. No encoding has changed.
 
 **Test:** `the_newest_job_has_a_turn_on_a_worker_that_keeps_restarting` in `sim/tests/limits.rs`, beside 17, 30 and 60 older jobs. All three starved without the fix. The seed passes too.
@@ -13,5 +13,5 @@ So a job's chance of a turn is the part of a round that the worker lasts for. It
 **Cost:** of jobs that reach a worker together, the oldest no longer starts first.
 
 **The bank had the same flaw.** A worker's first task in each slot is the bank's choice, and a bank that had handed out a task of every job began its next round with the same one. That job had all the turns if no worker lasted for a second task.
-Now the new worker's serial decides there too. To remember the turn would not do, since a worker that takes a whole round leaves it where it was. It costs a walk over the jobs at each join.
+Now each job enters the bank's round [at a drawn place](../small-jobs.md#a-worker-that-lasts-for-one-task). To remember the turn would not do, since a worker that takes a whole round leaves it where it was.
 The test is `workers_that_come_and_go_do_not_all_get_the_same_job_first`.

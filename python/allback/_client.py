@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import atexit
+import copy
 import inspect
 import json
 import os
@@ -15,13 +16,14 @@ from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 from functools import partial
-from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self, TypeVar, overload
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self, TypeVar, Unpack, cast, overload
 
-from . import _modules, _native, _pickling, _program, _shipping, _unshipped
+from . import _job_options, _modules, _native, _pickling, _program, _shipping, _unshipped
 from ._foreign import ANY_SHAPE, Foreign
 from ._hashes import KeptHashes
+from ._job_options import Deadline, JobOptions, JobUpdate
 from ._native import TableRef
 from ._tables import Tables
 from ._task import Call, GoalKey, P, Task, checked, goal_key
@@ -61,6 +63,9 @@ class Client(Tables):
 
     _ship: bool | StrPath = True
     _data: Sequence[StrPath] = ()
+    _options = JobOptions()
+    # If this is a copy with other options: the client that has made the connection.
+    _original: Client | None = None
 
     def __init__(
         self,
@@ -86,6 +91,16 @@ class Client(Tables):
         self._connect(join, credentials, timeout)
         self._choose(ship, data)
 
+    def with_job_options(self, **options: Unpack[JobOptions]) -> Self:
+        """The same connection, whose jobs get this `owner`, `weight` and `deadline`.
+
+        `run` and `submit` take those keywords too, unless their task would: by name or in `**kwargs`.
+        """
+        client = copy.copy(self)
+        client._options, client._original = {**self._options, **options}, self._original or self
+        client._native = self._native.with_job_options(_job_options.native(client._options))
+        return client
+
     def run(self, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> Outcome:
         """Runs a job to its end, and deletes it. Ctrl-C cancels it, as do SIGTERM and any exception.
 
@@ -93,13 +108,13 @@ class Client(Tables):
         5 minutes, or after a fifth of its life if that is longer.
         """
         with _abandoning_at_signals():
-            return self._run(task, args, kwargs)
+            return self._taking_options(task, args, kwargs)._run(task, args, kwargs)
 
     def _run(self, task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any]) -> Outcome:
         name = self._native.fresh_name(checked(task).name)
         # The latest try. It carries on after Ctrl-C, and so may yet start the job.
         run: _Run | None = None
-        key = os.getpid(), self, threading.get_ident()
+        key = os.getpid(), self._original or self, threading.get_ident()
         status: JobStatus | None = None
 
         def submit(first: Call, number: int) -> Job:
@@ -156,6 +171,18 @@ class Client(Tables):
     def submit(
         self, name: str, task: Task[...], /, *args: Any, on_failure: OnFailure, **kwargs: Any
     ) -> Job: ...
+    @overload
+    def submit(
+        self, name: str, task: Task[...], /, *args: Any, owner: str | None, **kwargs: Any
+    ) -> Job: ...
+    @overload
+    def submit(
+        self, name: str, task: Task[...], /, *args: Any, weight: float, **kwargs: Any
+    ) -> Job: ...
+    @overload
+    def submit(
+        self, name: str, task: Task[...], /, *args: Any, deadline: Deadline, **kwargs: Any
+    ) -> Job: ...
     def submit(self, name: str, task: Task[...], /, *args: Any, **kwargs: Any) -> Job:
         """Starts a job with `task` as its first task. When this returns, the job is saved.
 
@@ -165,8 +192,10 @@ class Client(Tables):
 
         With `on_failure="park"`, a task that is given up does not fail the job, but waits for `Job.retry`
         while the rest goes on. If `task` has a parameter of that name, the argument is its own.
+        The same goes for the keywords of `with_job_options`. A repeat changes no setting: `Job.update` does.
         """
-        submit = partial(self._submit, name, parks=_take_on_failure(task, kwargs))
+        client = self._taking_options(task, args, kwargs)
+        submit = partial(client._submit, name, parks=_take_on_failure(task, kwargs))
         return self._start(submit, task, args, kwargs)
 
     @overload
@@ -177,6 +206,18 @@ class Client(Tables):
     async def submit_async(
         self, name: str, task: Task[...], /, *args: Any, on_failure: OnFailure, **kwargs: Any
     ) -> Job: ...
+    @overload
+    async def submit_async(
+        self, name: str, task: Task[...], /, *args: Any, owner: str | None, **kwargs: Any
+    ) -> Job: ...
+    @overload
+    async def submit_async(
+        self, name: str, task: Task[...], /, *args: Any, weight: float, **kwargs: Any
+    ) -> Job: ...
+    @overload
+    async def submit_async(
+        self, name: str, task: Task[...], /, *args: Any, deadline: Deadline, **kwargs: Any
+    ) -> Job: ...
     async def submit_async(self, name: str, task: Task[...], /, *args: Any, **kwargs: Any) -> Job:
         """`submit` for asyncio. Another thread reads the arguments and your variables meanwhile.
 
@@ -185,10 +226,11 @@ class Client(Tables):
         from . import _asyncio
 
         parks, number = _take_on_failure(task, kwargs), int.from_bytes(os.urandom(8))
+        native = self._taking_options(task, args, kwargs)._native
         gather = partial(self._call, task, args, kwargs, may_repeat=True)
         while True:
             first = await _asyncio.on_a_thread(gather)
-            prepare = partial(_native.Pending.submit, self._native, name, first, parks, number)
+            prepare = partial(_native.Pending.submit, native, name, first, parks, number)
             try:
                 return Job(self, await _asyncio.outcome(await _asyncio.on_a_thread(prepare)), name)
             except Fenced:
@@ -202,16 +244,24 @@ class Client(Tables):
         self, name: str, task: Task[P], /, *args: P.args, **kwargs: P.kwargs
     ) -> Job:
         """Like `submit`, but each shared goal that finishes is kept until the job is deleted."""
+        client = self._taking_options(task, args, kwargs)
         submit = partial(
-            self._submit, name, keeps_lemmas=True, parks=_take_on_failure(task, kwargs)
+            client._submit, name, keeps_lemmas=True, parks=_take_on_failure(task, kwargs)
         )
         return self._start(submit, task, args, kwargs)
 
     def submit_json(
-        self, name: str, task: str, arguments: object, *, on_failure: OnFailure = "fail"
+        self,
+        name: str,
+        task: str,
+        arguments: object,
+        *,
+        on_failure: OnFailure = "fail",
+        **options: Unpack[JobOptions],
     ) -> Job:
         """Like `submit`, for a task that is written in Rust or run by a prover."""
-        job = self._native.submit_json(name, task, json.dumps(arguments), _parks(on_failure))
+        native = self.with_job_options(**options)._native
+        job = native.submit_json(name, task, json.dumps(arguments), _parks(on_failure))
         return Job(self, job, name)
 
     def job(self, name: str) -> Job:
@@ -236,14 +286,19 @@ class Client(Tables):
         return self._native.back_up(name, os.fspath(to))
 
     def resume(
-        self, place: StrPath, *, name: str | None = None, program: Task[...] | None = None
+        self,
+        place: StrPath,
+        *,
+        name: str | None = None,
+        program: Task[...] | None = None,
+        **options: Unpack[JobOptions],
     ) -> Job:
         """Goes on with a job that any cluster has suspended or backed up, perhaps under a new `name`.
 
         A damaged or partial copy is refused. Repeating it is harmless, and gives the same job.
-        `program` is as in `Job.retry`.
+        `program` is as in `Job.retry`. The job keeps the settings that are not named.
         """
-        resume = partial(self._native.resume, os.fspath(place), name)
+        resume = partial(self.with_job_options(**options)._native.resume, os.fspath(place), name)
         return Job(self, *self._with_program(program, resume))
 
     def read_nested(self, table: TableRef) -> list[Nested]:
@@ -271,7 +326,7 @@ class Client(Tables):
         """Gives up this client's table references. Its jobs carry on, but for those of `run`."""
         # A forked child shares its parent's connections, and must leave them alone.
         if self._pid == os.getpid():
-            _abandon_runs(self)
+            _abandon_runs(self._original or self)
             self._native.close()
 
     def __enter__(self) -> Self:
@@ -279,6 +334,10 @@ class Client(Tables):
 
     def __exit__(self, *exception: object) -> None:
         self.close()
+
+    def _taking_options(self, task: Task[...], args: Sequence[Any], kwargs: dict[str, Any]) -> Self:
+        options = _job_options.take(task, args, kwargs)
+        return self.with_job_options(**options) if options else self
 
     def _start(
         self,
@@ -512,6 +571,10 @@ class Job:
         """
         self._owner._with_program(program, partial(self._client.retry, self._job))
 
+    def update(self, **settings: Unpack[JobUpdate]) -> None:
+        """Changes its `weight` or its `deadline`, unless it has ended."""
+        self._client.update(self._job, _job_options.native(cast("JobOptions", settings)))
+
     def cancel(self) -> None:
         """Ends it early, unless it has ended. The verdict follows."""
         self._client.cancel(self._job)
@@ -674,6 +737,9 @@ class JobStatus:
     """What it has cost: the time of each run, times its slots, whether or not the run counted."""
     unfinished: int = 0
     """The tasks that run or wait, as of about a second ago. It is 0 only once there is a verdict."""
+    owner: str = ""
+    weight: float = 1.0
+    deadline: datetime | None = None
 
     @staticmethod
     def _of(status: dict[str, Any]) -> JobStatus:
@@ -691,6 +757,7 @@ class JobStatus:
             status["parked"]["tasks"],
             status["parked"]["reasons"],
         )
+        settings, deadline = status["settings"], status["settings"]["deadline_unix_ms"]
         return JobStatus(
             status["name"],
             verdict,
@@ -702,6 +769,9 @@ class JobStatus:
             place=place,
             slot_seconds=status["slot_seconds"],
             unfinished=status["unfinished"],
+            owner=settings["owner"],
+            weight=settings["weight"],
+            deadline=None if deadline is None else datetime.fromtimestamp(deadline / 1000, UTC),
         )
 
 

@@ -32,9 +32,9 @@ if TYPE_CHECKING:
 
 P = ParamSpec("P")
 
-# A task's priority, key, slots and pool.
-Options = tuple[float, int | None, int, str | None]
-NO_OPTIONS: Options = 0, None, 1, None
+# A task's priority, key, slots and pool, and whether it is sticky.
+Options = tuple[float, int | None, int, str | None, bool]
+NO_OPTIONS: Options = 0, None, 1, None, False
 # A task's name and shape, its arguments, the tables in them, and its options.
 Call = tuple[tuple[str, str], bytes, Sequence[TableRef], Options]
 # A call. The continuation of a scope has the members of that, and a goal its role, if any, and key.
@@ -143,23 +143,29 @@ class Task(Generic[P]):
         *,
         priority: float | None = None,
         key: int | str | bytes | EllipsisType | None = ...,
+        sticky: bool | None = None,
         slots: int | None = None,
         pool: str | EllipsisType | None = ...,
     ) -> Task[P]:
         """The same task, to be spawned with these options. Those that you leave out stay as they are.
 
         Among a job's tasks that wait in one place, a higher `priority` runs first. Tasks with equal
-        keys go to the same worker, unless that one is gone or swamped. A task that keeps several
-        cores busy should take as many `slots`. With a `pool`, it runs only on workers
-        that were started with that `--pool`.
+        keys go to the same worker, unless that one is gone or swamped. Those that are `sticky`
+        wait for it however busy it is, and so find what earlier ones have left in `cx.kept`. A task
+        that keeps several cores busy should take as many `slots`. With a `pool`, it runs only on
+        workers that were started with that `--pool`.
         """
         old = self._options
+        number = old[1] if key is ... else None if key is None else _number(key)
+        if sticky and number is None:
+            raise ValueError("a task that is sticky needs a key")
         return self._with(
             (
                 old[0] if priority is None else priority,
-                old[1] if key is ... else None if key is None else _number(key),
+                number,
                 old[2] if slots is None else slots,
                 old[3] if pool is ... else pool,
+                number is not None and (old[4] if sticky is None else bool(sticky)),
             )
         )
 
@@ -298,9 +304,10 @@ def _find(
     slots: int = 1,
     origin: bytes = b"",
     pool: str | None = None,
+    sticky: bool = False,
 ) -> Task[...]:
     """The pickles of stored jobs call this, so a new parameter goes last."""
-    return named(name, origin)._with((priority, key, slots, pool))
+    return named(name, origin)._with((priority, key, slots, pool, sticky))
 
 
 def _open_result(value: object, needs: object) -> object:

@@ -20,6 +20,7 @@ use crate::error::{AllbackError, raise};
 use crate::exit;
 use crate::output::{Score, decode_own};
 use crate::program::{Program, refuse};
+use crate::settings::JobOptions;
 use crate::table::{self, TableRef};
 use crate::task::Call;
 use crate::writer::{Given, Writer};
@@ -31,6 +32,7 @@ pub(crate) struct Client {
     slot: Arc<Slot>,
     /// The process that made it. A forked child has none of its threads.
     pid: u32,
+    options: Arc<allback::JobOptions>,
 }
 
 /// A job's id, which Python only hands back.
@@ -60,7 +62,9 @@ pub(crate) fn close_clients(py: Python) {
     exit::begin();
     let open = std::mem::take(&mut *OPEN.lock());
     let own = open.into_iter().filter(|(pid, _)| *pid == std::process::id());
-    for client in own.filter_map(|(pid, slot)| Some(Client { slot: slot.upgrade()?, pid })) {
+    for client in own.filter_map(|(pid, slot)| {
+        Some(Client { slot: slot.upgrade()?, pid, options: Arc::default() })
+    }) {
         client.close(py);
     }
     exit::await_calls(py);
@@ -95,13 +99,22 @@ impl Client {
         let mut open = OPEN.lock();
         open.retain(|(_, client)| client.strong_count() > 0);
         open.push((std::process::id(), Arc::downgrade(&client)));
-        Ok(Client { slot: client, pid: std::process::id() })
+        Ok(Client { slot: client, pid: std::process::id(), options: Arc::default() })
     }
 
     fn close(&self, py: Python) {
         let Some(client) = self.slot.lock().take() else { return };
         // A call that was interrupted still has a clone, so dropping this one is not enough.
         exit::detach(py, move || client.leave());
+    }
+
+    /// The same client, whose jobs get these settings.
+    fn with_job_options(&self, options: JobOptions) -> Client {
+        Client { options: options.0.into(), ..self.clone() }
+    }
+
+    fn update(&self, py: Python, job: Job, options: JobOptions) -> PyResult<()> {
+        self.call(py, move |client| client.job_with_id(job.0)?.update(options.0))
     }
 
     fn submit(
@@ -425,7 +438,9 @@ impl Client {
     }
 
     fn open_or_inherited(&self) -> PyResult<allback::Client> {
-        self.slot.lock().clone().ok_or_else(closed)
+        let client =
+            self.slot.lock().as_ref().map(|it| it.with_job_options((*self.options).clone()));
+        client.ok_or_else(closed)
     }
 
     pub fn call<T: Send + 'static>(

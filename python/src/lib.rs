@@ -11,6 +11,7 @@ mod link;
 mod output;
 mod program;
 mod rights;
+mod settings;
 mod table;
 mod task;
 mod view;
@@ -23,7 +24,8 @@ mod _native {
     use crate::{
         awaited::Bell, awaited::Pending, client::Client, client::close_clients, context::Context,
         digest::Digester, digest::objects_in, program::Program, program::is_private_key,
-        table::TableRef, worker::connect, worker::serve, writer::PendingTable, writer::Writer,
+        settings::JobOptions, table::TableRef, worker::connect, worker::serve,
+        writer::PendingTable, writer::Writer,
     };
 
     #[pymodule_export]

@@ -76,6 +76,8 @@ pub fn pester_server(script: &[u8]) -> u64 {
             call: None,
             earliest: Vec::new(),
             extra_slots: 0,
+            sticky: None,
+            options: Default::default(),
         }
     };
     let pin = Request::Pin { name: String::new(), table, extent: Default::default() };
@@ -242,17 +244,17 @@ impl Peers {
 /// The deliveries that would confirm the claims in a return.
 fn claimed_in(datagram: &[u8]) -> Vec<Delivery<'_>> {
     let Ok(Datagram::Return(back)) = codec::decode(datagram) else { return Vec::new() };
-    let (keyed, is_reader, moved, needs) = Default::default();
+    let (tie, moved, needs) = Default::default();
     let deliveries =
         back.claimed.into_iter().map(|(claim, Spawn { label, mark, tables, payload, .. })| {
             let claim = Some(claim.serial);
             Delivery {
                 is_given_up: false,
                 flushed_as: None,
+                keeps_failing: false,
                 label,
                 mark,
-                keyed,
-                is_reader,
+                tie,
                 moved,
                 needs,
                 hindered: 0,

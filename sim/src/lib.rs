@@ -32,6 +32,7 @@ mod replica;
 mod report;
 mod search;
 mod seeds;
+mod service;
 mod shape;
 mod shared;
 mod storm;
@@ -47,9 +48,10 @@ pub use program::{Mission, POOL, Step, TaskNo};
 pub use report::Report;
 pub use search::{GoalNo, Question, Search};
 pub use seeds::{Failure, run_seeds};
+pub use service::{Delays, Service, service};
 pub use shape::Shape;
 pub use storm::{
-    besiege, dwindle, gamble, garble, interrupt, outage, simulate, turnover, unaudited,
+    besiege, dwindle, gamble, garble, haggle, interrupt, outage, simulate, turnover, unaudited,
 };
 pub use successors::successors;
 pub use weather::{Health, weather};

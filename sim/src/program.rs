@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use allback_protocol::goal::GoalKey;
 use allback_protocol::link::Time;
+use allback_protocol::settings::JobOptions;
 use allback_protocol::task::{Kind, Members, Place};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -24,6 +25,8 @@ pub enum Step {
     Slots(u16),
     /// Does nothing, but has its parent spawn it in the one pool that there is besides the default.
     Pooled,
+    /// Does nothing, but has its parent make it sticky, with this key.
+    Sticky(u64),
     /// Takes so many more MiB of memory, until its run ends.
     Take(u32),
     /// Fills a cache of so many MiB in its worker's process, which nothing frees.
@@ -159,6 +162,10 @@ pub struct Mission {
     pub rounds: u32,
     /// For how long its client may be away, if the job is to end with that.
     pub patience: Option<Duration>,
+    /// The job's settings.
+    pub options: JobOptions,
+    /// How it updates those, each time after waiting for so long.
+    pub updates: Vec<(Duration, JobOptions)>,
 }
 
 impl Step {
@@ -191,6 +198,8 @@ impl Mission {
             root,
             at: Time::ZERO,
             puts: false,
+            options: JobOptions::new(),
+            updates: Vec::new(),
             pins: false,
             repeats: false,
             cancels_after: None,
@@ -266,6 +275,12 @@ impl Program {
 
     pub fn is_pooled(&self, task: TaskNo) -> bool {
         self.steps(task).is_some_and(|steps| steps.iter().any(|it| matches!(it, Step::Pooled)))
+    }
+
+    /// A task's sticky key, if it says.
+    pub fn sticky_key(&self, task: TaskNo) -> Option<u64> {
+        let mut steps = self.tasks.get(task as usize)?.iter();
+        steps.find_map(|step| if let Step::Sticky(key) = step { Some(*key) } else { None })
     }
 
     /// How many MiB of memory a task takes in all.

@@ -101,6 +101,8 @@ report! {
         stuck_workers,
         /// Runs that were abandoned for being late on a slow worker.
         late_runs,
+        /// The time of the work that tasks have begun.
+        worked_ms,
         /// Offers to bounds.
         offers,
         /// Times that a task found a bound.
@@ -177,6 +179,10 @@ report! {
         lost_homes,
         /// Jobs that got their verdicts after their first home had retired.
         moved_jobs,
+        /// Changes to jobs' settings.
+        updates,
+        /// Jobs that were not done by their deadlines.
+        late_jobs,
         /// Times that a user was told that a table is lost.
         lost_reads,
         /// A hash of when every turn was taken and of every log entry.

@@ -44,6 +44,8 @@ pub struct Shape {
     pub pools: Vec<&'static [&'static str]>,
     /// Whether every fifth task is [pooled](crate::Step::Pooled).
     pub has_pooled_tasks: bool,
+    /// Whether every third task is sticky, with one of a few keys.
+    pub has_sticky_tasks: bool,
     /// Whether every second worker has one of the two task types in an older shape.
     pub is_mixed: bool,
     /// How many clients share the jobs.
@@ -108,6 +110,8 @@ pub struct Shape {
     pub spreads_names: bool,
     /// How a client suspends the job of each mission, each time a moment after waiting for so long. That needs `spreads_names`.
     pub suspensions: Vec<(Duration, Mode)>,
+    /// Whether each mission is given settings and updates at random.
+    pub draws_settings: bool,
     /// Whether to print what happens.
     pub trace: bool,
 }
@@ -127,6 +131,7 @@ impl Default for Shape {
             has_wide_tasks: false,
             pools: Vec::new(),
             has_pooled_tasks: false,
+            has_sticky_tasks: false,
             task_memory: None,
             kernel_memory: None,
             has_heavy_tasks: false,
@@ -162,6 +167,7 @@ impl Default for Shape {
             restores_always: false,
             spreads_names: false,
             suspensions: Vec::new(),
+            draws_settings: false,
             trace: false,
         }
     }
@@ -185,6 +191,7 @@ impl Shape {
             // Only the first worker is sure to be brought back, so it must be able to run all tasks.
             pools: if has_pool { vec![&[POOL, DEFAULT], &[DEFAULT], &[POOL]] } else { Vec::new() },
             has_pooled_tasks: has_pool,
+            has_sticky_tasks: (seed >> 56) % 5 == 0,
             task_memory: Some(256),
             kernel_memory: None,
             has_heavy_tasks: (seed >> 52) % 4 == 0,
@@ -228,6 +235,7 @@ impl Shape {
             has_skewed_clocks: false,
             spreads_names: true,
             suspensions: Vec::new(),
+            draws_settings: false,
             trace: false,
         }
     }

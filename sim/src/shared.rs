@@ -11,7 +11,7 @@ use allback_protocol::mark::Mark;
 use allback_protocol::membership::Order;
 use allback_protocol::size::Killed;
 use allback_protocol::tables::DiskId;
-use allback_protocol::task::Kind;
+use allback_protocol::task::{Kind, StickyKey};
 use fastrand::Rng;
 
 use crate::checker::Checker;
@@ -33,6 +33,7 @@ pub(crate) struct Shared {
     /// Where each run of each task has begun.
     pub machines_of: RefCell<BTreeMap<TaskNo, Vec<Machine>>>,
     has_pooled_tasks: bool,
+    has_sticky_tasks: bool,
     pub has_deep_tables: bool,
     pub has_dice: bool,
     pub spreads_names: bool,
@@ -66,6 +67,7 @@ impl Shared {
             runs_on: RefCell::default(),
             machines_of: RefCell::default(),
             has_pooled_tasks: shape.has_pooled_tasks,
+            has_sticky_tasks: shape.has_sticky_tasks,
             clock,
             has_deep_tables: shape.has_deep_tables,
             has_dice: shape.has_dice,
@@ -101,6 +103,11 @@ impl Shared {
         let is_pooled =
             self.has_pooled_tasks && task % 5 == 2 || self.checker().program.is_pooled(task);
         if is_pooled { kind_of(task).in_pool(POOL) } else { kind_of(task) }
+    }
+
+    pub fn sticky_key(&self, task: TaskNo) -> Option<StickyKey> {
+        let unasked = (self.has_sticky_tasks && task % 3 == 1).then_some(u64::from(task) % 11);
+        self.checker().program.sticky_key(task).or(unasked).map(StickyKey::of)
     }
 
     pub fn trace(&self, what: fmt::Arguments) {

@@ -172,6 +172,21 @@ pub fn interrupt(seed: u64, trace: bool) -> Report {
     storm.world.settle()
 }
 
+/// Like [`simulate`], but jobs have owners, weights and deadlines, which change while banks come and go.
+///
+/// # Panics
+/// If a promise is broken.
+pub fn haggle(seed: u64, trace: bool) -> Report {
+    let mut storm = Storm::draw(seed, trace, |shape| {
+        shape.draws_settings = true;
+        let suspends = shape.seed.is_multiple_of(5);
+        shape.suspensions.extend(suspends.then_some((ms(0), Mode::Stop { grace_ms: 30 })));
+    });
+    storm.plan_removals(seed, 2);
+    storm.rage();
+    storm.world.settle()
+}
+
 struct Storm {
     world: World,
     rng: Rng,

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use allback_protocol::settings::{Deadline, JobOptions, Weight};
 use allback_protocol::task::Place;
 use fastrand::Rng;
 
@@ -37,8 +38,6 @@ pub(crate) fn draw(world: &mut World, rng: &mut Rng, span: Duration, is_heavy: b
         }
         let puts = one_in(rng, 3);
         world.submit(Mission {
-            patience: None,
-            root,
             at: span.mul_f64(rng.f64()),
             puts,
             pins: puts && rng.bool(),
@@ -47,6 +46,7 @@ pub(crate) fn draw(world: &mut World, rng: &mut Rng, span: Duration, is_heavy: b
             retries_at: None,
             streams: rng.bool(),
             rounds: 1 + u32::from(one_in(rng, 8)),
+            ..Mission::new(root)
         });
     }
     // A relay is over in moments, so it takes several for one to meet a fault.
@@ -89,6 +89,18 @@ pub(crate) fn draw(world: &mut World, rng: &mut Rng, span: Duration, is_heavy: b
         let at = span.mul_f64(offers.f64());
         world.submit(Mission { at, cancels_after, puts: offers.bool(), ..Mission::new(root) });
     }
+}
+
+/// Gives a mission an owner, a weight, and perhaps a deadline and updates.
+pub(crate) fn draw_settings(mission: &mut Mission, rng: &mut Rng) {
+    let draw = |rng: &mut Rng| {
+        let weight = Weight::new(pick(rng, &[0.2, 1.0, 1.0, 5.0])).expect("all are in range");
+        let options = JobOptions::new().weight(weight);
+        if one_in(rng, 12) { options.deadline(Deadline::In(ms(rng.u64(..800)))) } else { options }
+    };
+    let mut all = Vec::from_iter((0..pick(rng, &[1, 1, 1, 2, 3, 6])).map(|_| draw(rng)));
+    mission.options = all.remove(0).owner(pick(rng, &["", "alice", "bob"]));
+    mission.updates = all.into_iter().map(|it| (ms(pick(rng, &[0, 20, 300])), it)).collect();
 }
 
 /// Gives `world` relays that begin all through `span`.

@@ -130,7 +130,10 @@ impl World {
     }
 
     /// Gives the next client a mission.
-    pub fn submit(&mut self, mission: Mission) {
+    pub fn submit(&mut self, mut mission: Mission) {
+        if self.shape.draws_settings {
+            crate::workload::draw_settings(&mut mission, &mut self.shared.rng());
+        }
         self.shared.checker().expect_rounds(mission.rounds, mission.at.max(self.now()));
         let machine = self.client(self.missions % self.shape.clients);
         self.missions += 1;
@@ -216,6 +219,12 @@ impl World {
     /// The status of the job that began with `root`, even if it has been deleted.
     pub fn status(&self, root: TaskNo) -> allback_protocol::status::JobStatus {
         self.shared.checker().status(root).expect("the job has been submitted")
+    }
+
+    /// How many slots the job that began with `root` has just now.
+    pub fn slots_of(&self, root: TaskNo) -> u32 {
+        let checker = self.shared.checker();
+        checker.job_of(root).map_or(0, |job| checker.slots_taken(job))
     }
 
     /// The longest that any job so far has had its verdict after its last task, or after `since`.
@@ -484,7 +493,9 @@ impl World {
         };
         let Shape { spill_above, frontier_mb, spreads_names, .. } = self.shape;
         let hours = if self.shape.has_skewed_clocks { machine as u64 } else { 0 };
-        let unix_time_at_start = Duration::from_secs(3600 * hours);
+        // Otherwise a wall clock begins at zero with each process. Only deadlines need a true one.
+        let since_zero = if self.shape.draws_settings { self.now() } else { Duration::ZERO };
+        let unix_time_at_start = Duration::from_secs(3600 * hours) + since_zero;
         let settings = Settings {
             copies,
             unix_time_at_start,

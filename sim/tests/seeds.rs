@@ -34,6 +34,19 @@ fn every_promise_holds_for_jobs_that_are_suspended_and_resumed() {
 }
 
 #[test]
+fn no_job_fails_before_its_deadline_while_its_settings_change() {
+    let report = run(100, allback_sim::haggle);
+    assert!(report.updates > report.seeds, "{report:#?}");
+    assert!(report.late_jobs > 0 && report.resumed > 0, "{report:#?}");
+}
+
+#[test]
+fn small_jobs_start_at_once_beside_a_huge_one_and_a_flood_while_a_machine_fails() {
+    let report = run(10, allback_sim::service);
+    assert!(report.done > 50 * report.seeds && report.fences > 0, "{report:#?}");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..40 {
         assert_eq!(simulate(seed, false), simulate(seed, false), "seed {seed}");

@@ -1,4 +1,4 @@
-//! What a service is promised: bills, pools, and jobs that end with their clients.
+//! What a service is promised: bills, pools, sticky keys, deadlines, quick small jobs, and jobs that end with their clients.
 
 use std::collections::HashMap;
 
@@ -7,12 +7,15 @@ use allback::Verdict;
 use super::DONE_WITHIN;
 use super::history::History;
 use super::report::{Promise, Report, seconds};
-use crate::record::{Entry, SECOND, Stint, Time};
+use crate::load::service::SMALL_PATH;
+use crate::record::{Entry, Event, SECOND, Stint, Time};
 
-/// So long after a fault, banks are in touch.
+/// So long after a fault, or after a worker came or went, keys have moved and banks are in touch.
 const SETTLES_WITHIN: Time = 10 * SECOND;
 /// What a run may cost beyond the time that it saw itself.
 const OVERHEAD: Time = SECOND / 10;
+/// The percentiles of a small job's added delay, and the most that each may be.
+const SMALL_DELAYS: [(usize, Time); 2] = [(50, SECOND / 4), (99, 2 * SECOND)];
 
 /// Each job's runs in the order of their start, with the last sign of each.
 type Runs<'a> = HashMap<u64, Vec<(&'a Stint, Time)>>;
@@ -20,8 +23,10 @@ type Runs<'a> = HashMap<u64, Vec<(&'a Stint, Time)>>;
 pub fn judge(history: &History, report: &mut Report) {
     let runs = runs(history);
     bills_are_fair(history, &runs, report);
+    keys_stick(history, &runs, report);
     pools_keep_apart(history, report);
     jobs_expire_on_time(history, report);
+    small_jobs_are_quick(history, report);
 }
 
 fn runs<'a>(history: &History<'a>) -> Runs<'a> {
@@ -67,6 +72,28 @@ fn bills_are_fair(history: &History, runs: &Runs, report: &mut Report) {
     }
 }
 
+fn keys_stick(history: &History, runs: &Runs, report: &mut Report) {
+    let changes = history.lines.iter().filter(|line| {
+        let Entry::Event { event, .. } = &line.entry else { return false };
+        matches!(event, Event::Joined { .. } | Event::Left { .. } | Event::Fenced { .. })
+    });
+    let changes = Vec::from_iter(changes.map(|line| line.at));
+    let mut sticky = Vec::from_iter(runs.values().flatten().map(|run| run.0));
+    sticky.sort_by_key(|run| run.since);
+    let mut last = HashMap::new();
+    for run in sticky {
+        let Some(before) = run.key.and_then(|key| last.insert(key, run)) else { continue };
+        // The watcher hears of a change a little after it.
+        let span = before.since.saturating_sub(SETTLES_WITHIN)..run.since + SECOND;
+        if before.worker != run.worker
+            && is_calm(history, before.since, run.since)
+            && !changes.iter().any(|at| span.contains(at))
+        {
+            report.broken(Promise::Service, run.since, format!("{run:?} left {}", before.worker));
+        }
+    }
+}
+
 fn pools_keep_apart(history: &History, report: &mut Report) {
     let mut members = HashMap::new();
     for line in history.lines {
@@ -99,6 +126,21 @@ fn jobs_expire_on_time(history: &History, report: &mut Report) {
         if late > DONE_WITHIN {
             let what = format!("job {job} was failed {} s late, healed", seconds(late));
             report.broken(Promise::P5, line.at, what);
+        }
+    }
+}
+
+fn small_jobs_are_quick(history: &History, report: &mut Report) {
+    let times = history.lines.iter().filter_map(|line| match line.entry {
+        Entry::Answered { since } => Some(history.timeline.longest_healed(since, line.at)),
+        _ => None,
+    });
+    let mut delays = Vec::from_iter(times.map(|time| time.saturating_sub(SMALL_PATH)));
+    delays.sort();
+    for (percent, most) in SMALL_DELAYS {
+        if let Some(&delay) = delays.get(delays.len() * percent / 100).filter(|&&it| it > most) {
+            let what = format!("small jobs were {} s late at percentile {percent}", seconds(delay));
+            report.broken(Promise::Service, history.end, what);
         }
     }
 }

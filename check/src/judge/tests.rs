@@ -140,6 +140,30 @@ fn a_bill_is_too_high_falls_or_is_too_low_without_a_fault() {
 }
 
 #[test]
+fn a_sticky_key_moves_without_cause() {
+    let then_on = |worker| {
+        let keyed = |run, worker, at| Stint { key: Some(7), ..stint(run, worker, at) };
+        Record::sound().works(keyed(1, "w0.1", 100), 110).works(keyed(2, worker, 800), 810)
+    };
+    let left = event(3, Event::Left { worker: "w0.1".into() });
+    assert_eq!((then_on("w0.1").broken(), then_on("w0.2").broken()), (vec![], vec![Service]));
+    assert_eq!(then_on("w0.2").and(700, left).broken(), []);
+    assert_eq!(then_on("w0.2").and(400, fault(350, 400, false)).broken(), []);
+}
+
+#[test]
+fn small_jobs_are_slow_at_the_median_or_in_the_tail() {
+    let of_200 = |(slow, ms): (u64, u64)| {
+        let answer = |record: Record, i| {
+            record.and(if i < slow { ms } else { 100 }, Entry::Answered { since: 0 })
+        };
+        (0..200).fold(Record::sound(), answer).broken()
+    };
+    let broken = [(90, 400), (110, 400), (1, 2_100), (3, 2_100)].map(of_200);
+    assert_eq!(broken, [vec![], vec![Service], vec![], vec![Service]]);
+}
+
+#[test]
 fn a_task_runs_outside_its_pool() {
     let pooled = Stint { pool: Some("gpu".into()), ..stint(1, "w0.1", 100) };
     let record = || Record::sound().works(pooled.clone(), 110);
@@ -965,7 +989,7 @@ fn demand(bank: u16, conduct: Conduct, from: u64) -> Entry {
 /// A run that takes two slots.
 fn stint(run: u64, worker: &str, since: u64) -> Stint {
     let (worker, since) = (worker.into(), since * 1_000);
-    Stint { run, job: 1, worker, since, slots: 2, pool: None }
+    Stint { run, job: 1, worker, since, slots: 2, key: None, pool: None }
 }
 
 fn submitting(job: u64) -> Entry {

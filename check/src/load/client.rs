@@ -147,8 +147,10 @@ pub enum Mix {
     Journeys,
     /// Like `Hoard`, beside such jobs
     Nomads,
-    /// Jobs that are billed, use pools or end with their clients, beside short ones
+    /// Jobs that have owners, deadlines, bills, sticky keys and pools, beside short ones
     Service,
+    /// The same, beside jobs of long tasks that want every slot
+    Giants,
 }
 
 /// Runs the load until told to finish. Then it stays connected, so that leaving cannot hide a leak.
@@ -380,10 +382,14 @@ impl Mix {
             Mix::Service => vec![
                 Work::Jobs(Short),
                 Work::Pins,
+                Work::Trials("small", service::small),
+                Work::Trials("small", service::small),
+                Work::Trials("overdue", service::overdue),
                 Work::Trials("billed", service::billed),
                 Work::Trials("placed", service::placed),
                 Work::Trials("attended", service::attended),
             ],
+            Mix::Giants => [Mix::Service.lanes(), vec![Work::Once(service::giant)]].concat(),
             Mix::Wide => [jobs(&[Wide; 3]), vec![Work::Pins]].concat(),
             Mix::Gluttons => {
                 vec![Work::Jobs(Short), Work::Pins, Work::Trials("glutton", glutton::trial)]

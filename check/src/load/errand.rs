@@ -28,6 +28,7 @@ pub struct Errand {
 pub struct Leg {
     pub ms: u64,
     pub slots: u32,
+    pub key: Option<u64>,
     pub is_pooled: bool,
     /// How many plain tasks follow it in a line. They must inherit none of the above but its time.
     pub followers: u32,
@@ -35,7 +36,7 @@ pub struct Leg {
 
 impl Leg {
     pub fn of(ms: u64) -> Leg {
-        Leg { ms, slots: 1, is_pooled: false, followers: 0 }
+        Leg { ms, slots: 1, key: None, is_pooled: false, followers: 0 }
     }
 }
 
@@ -65,6 +66,7 @@ impl Errand {
             worker: cx.worker().to_string(),
             since: record::now(),
             slots: self.leg.slots,
+            key: self.leg.key,
             pool: self.pool().map(String::from),
         };
         let mut left = self.leg.ms;
@@ -95,6 +97,10 @@ impl Task for Errand {
 
     fn slots(&self) -> u32 {
         self.leg.slots
+    }
+
+    fn sticky_key(&self) -> Option<u64> {
+        self.leg.key
     }
 
     fn pool(&self) -> Option<&str> {

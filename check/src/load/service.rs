@@ -1,17 +1,19 @@
-//! The customers of a service: jobs that are billed, tasks that ask for a pool, and clients that die.
+//! The customers of a service: jobs with owners, deadlines and bills, tasks with sticky keys or pools, and clients that die.
 
 use std::iter::repeat_with;
 use std::process::Command;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use allback::{Client, ClientOptions, Error, Job, Verdict};
+use allback::{Client, ClientOptions, Deadline, Error, Job, JobOptions, Refusal, Verdict};
 
 use super::PATIENCE;
 use super::client::persist;
 use super::errand::{Errand, Leg};
 use crate::record::{self, Bill, Entry, SECOND, Time};
 
+/// How long the tasks of a small job take, one after another.
+pub const SMALL_PATH: Time = 40_000;
 /// How long a job of `run` outlives its client.
 const RUN_PATIENCE: Time = 8 * SECOND;
 /// Longer than any scenario.
@@ -20,18 +22,65 @@ const ENDLESS_MS: u64 = 3_600_000;
 /// What was wrong with a job's end.
 type Wrong = Result<Option<String>, Error>;
 
+/// Fills every slot with long tasks, until the load ends.
+pub fn giant(client: &Client, name: &str, number: u64) -> Wrong {
+    let legs = repeat_with(|| Leg::of(fastrand::u64(1_000..5_000)));
+    let root = Errand::root(number, legs.take(10_000));
+    let job = submit(client, name, &root, JobOptions::new().owner("giant"))?;
+    while !is_finishing() {
+        if let Some(verdict) = watch(&job, number, Duration::from_secs(1))? {
+            return Ok(Some(verdict.to_string()));
+        }
+    }
+    discard(&job);
+    Ok(None)
+}
+
+/// A short line of tasks, of one of several owners.
+pub fn small(client: &Client, name: &str, number: u64) -> Wrong {
+    let root = Errand::root(number, [Leg { followers: 3, ..Leg::of(SMALL_PATH / 4_000) }]);
+    let since = record::now();
+    let job = submit(client, name, &root, JobOptions::new().owner(format!("o{}", number % 5)))?;
+    persist(|| job.wait_timeout(PATIENCE))?;
+    record::write(Entry::Answered { since });
+    finish(&job, &root)
+}
+
 /// Tasks of one or two slots, for their bill.
 pub fn billed(client: &Client, name: &str, number: u64) -> Wrong {
     let root = Errand::root(number, repeat_with(uneven_leg).take(12));
     finish(&persist(|| client.submit(name, &root))?, &root)
 }
 
-/// Tasks that ask for a pool.
+/// Tasks with sticky keys that all jobs share, and tasks that ask for a pool.
 pub fn placed(client: &Client, name: &str, number: u64) -> Wrong {
     let leg = || Leg { followers: 1, ..Leg::of(fastrand::u64(..100)) };
+    let sticky = repeat_with(|| Leg { key: Some(fastrand::u64(..24)), ..leg() }).take(20);
     let pooled = repeat_with(|| Leg { is_pooled: true, ..leg() }).take(8);
-    let root = Errand::root(number, pooled);
-    finish(&persist(|| client.submit(name, &root))?, &root)
+    let root = Errand::root(number, sticky.chain(pooled));
+    finish(&submit(client, name, &root, JobOptions::new().owner("placed"))?, &root)
+}
+
+/// A job that cannot meet its deadline. The deadline may be put off.
+pub fn overdue(client: &Client, name: &str, number: u64) -> Wrong {
+    let after = |time| JobOptions::new().deadline(Deadline::In(Duration::from_micros(time)));
+    let (first, second) = (2 * SECOND, 4 * SECOND);
+    let root = Errand::root(number, [Leg::of(ENDLESS_MS)]);
+    let mut earliest = record::now() + first;
+    let job = submit(client, name, &root, after(first))?;
+    let mut due = record::now() + first;
+    if fastrand::bool() {
+        watch(&job, number, Duration::from_micros(fastrand::u64(..first)))?;
+        let since = record::now();
+        if update(&job, after(second))? {
+            earliest = since + second;
+        }
+        due = record::now() + second;
+    }
+    let verdict = persist(|| job.wait_timeout(PATIENCE))?.verdict;
+    record::write(Entry::Expired { job: number, earliest, due, grace: 0 });
+    discard(&job);
+    Ok(unless_failed(verdict, "it was not done by its deadline"))
 }
 
 /// A job of `run`, which must outlast its patience while its client lives, and fail once that is killed.
@@ -82,6 +131,19 @@ fn uneven_leg() -> Leg {
     Leg { slots: fastrand::u32(1..=2), followers: fastrand::u32(..3), ..leg }
 }
 
+fn submit(client: &Client, name: &str, root: &Errand, options: JobOptions) -> Result<Job, Error> {
+    let client = client.with_job_options(options);
+    persist(|| client.submit(name, root))
+}
+
+/// Says whether it surely took effect.
+fn update(job: &Job, options: JobOptions) -> Result<bool, Error> {
+    match persist(|| job.update(options.clone())) {
+        Err(Error::Refused(Refusal::HasEnded)) => Ok(false),
+        answer => answer.map(|()| true),
+    }
+}
+
 /// Waits so long for a verdict, and meanwhile writes down what the job has cost.
 fn watch(job: &Job, number: u64, limit: Duration) -> Result<Option<Verdict>, Error> {
     let began = Instant::now();
@@ -121,4 +183,8 @@ fn unless_failed(verdict: Option<Verdict>, words: &str) -> Option<String> {
 
 fn discard(job: &Job) {
     persist(|| job.cancel().and_then(|()| job.wait()).and_then(|_| job.delete())).ok();
+}
+
+fn is_finishing() -> bool {
+    std::fs::exists("finish").unwrap_or(true)
 }

@@ -506,7 +506,7 @@ impl Cluster {
                 Load::Rust(Mix::Programs) if i % 2 == 1 => format!(
                     "allback-check record {node} exec BIN/allback worker {flags} --allow-programs"
                 ),
-                Load::Rust(Mix::Service) if i == 0 => {
+                Load::Rust(Mix::Service | Mix::Giants) if i == 0 => {
                     let also = if bank == 0 { ",default" } else { "" };
                     format!("allback-check record {node} worker {flags} --pool {POOL}{also}")
                 }
@@ -570,7 +570,10 @@ impl Cluster {
             node.command.env("ALLBACK_CREDENTIALS", std::path::absolute("credentials")?);
         }
         if role == Role::Client
-            && matches!(self.layout.load, Load::Rust(Mix::Journeys | Mix::Nomads | Mix::Service))
+            && matches!(
+                self.layout.load,
+                Load::Rust(Mix::Journeys | Mix::Nomads | Mix::Service | Mix::Giants)
+            )
         {
             node.command.env("ALLBACK_JOIN", format!("@{BANKS}"));
             node.command.env("ALLBACK_CREDENTIALS", "credentials");

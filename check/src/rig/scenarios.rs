@@ -61,6 +61,9 @@ pub const FULL: &[Scenario] = &[
         Calm(3_000), Grow, Calm(15_000), Disk(Leader, Empty), Stop, Calm(6_000), RestartApart(3_000), Calm(6_000),
         Retire(&Crash(Leader)), Calm(6_000), Retire(&Crash(Worker)), Calm(20_000),
     ]),
+    scenario("service-giants-calm", GIANTS, 1, &[Calm(45_000)]),
+    scenario("service-giants-processes", GIANTS, 1, SERVICE_PROCESSES),
+    scenario("service-giants-network", GIANTS, 1, SERVICE_NETWORK),
     // No client is killed, since one that restarts does not take its journeys up again. Their commands are.
     scenario("journeys-processes", JOURNEYS, 2, &[
         Again(4, &Crash(Worker)), Again(3, &Crash(Leader)), Pause(Worker, 4_000), Pause(Leader, 2_000), Crash(AllWorkers),
@@ -404,7 +407,7 @@ const NETWORK: &[Fault] = &[
     Vanish(Machines(0)), Flap(BankAndWorkers, 5_000), Lossy(10, 4_000), Storm(10_000),
 ];
 
-/// No client is harmed, or its jobs of `run` would rightly fail. Bills are judged in the calms.
+/// No client is harmed, or its jobs of `run` would rightly fail. Bills and keys are judged in the calms.
 #[rustfmt::skip]
 const SERVICE_PROCESSES: &[Fault] = &[
     Again(3, &Crash(Worker)), At(0, &Crash(Leader)), Calm(6_000), At(1, &Crash(Leader)), Pause(Worker, 4_000), Calm(6_000),
@@ -496,6 +499,7 @@ const FLEET: Layout = Layout { workers: 6, ..mix(Mix::Hoard) };
 const JOURNEYS: Layout = mix(Mix::Journeys);
 const NOMADS: Layout = Layout { moving: true, spares: 6, workers: 6, ..mix(Mix::Nomads) };
 const SERVICE: Layout = mix(Mix::Service);
+const GIANTS: Layout = Layout { slots: 16, ..mix(Mix::Giants) };
 const YEAR: i64 = 365 * 24 * 3_600;
 
 const fn mix(mix: Mix) -> Layout {

@@ -81,6 +81,9 @@ pub enum Error {
     /// No [pool](crate::Task::pool) can have this name.
     #[error("{rule}, unlike {0:?}", rule = allback_protocol::pool::RULE)]
     BadPool(String),
+    /// A unique task or a shared goal has a [sticky key](crate::Task::sticky_key).
+    #[error("a unique task or a shared goal cannot be sticky: have it spawn a child that is")]
+    StickyGoal,
     /// A task offered NaN, which is neither better nor worse than any bound.
     #[error("a bound cannot be NaN")]
     NotANumber,

@@ -52,6 +52,16 @@ pub trait Task: Serialize + DeserializeOwned + 'static {
         None
     }
 
+    /// Makes it **sticky**: tasks with equal keys run on the same worker, however many wait there and whoever is idle.
+    /// Use it for state that is slow to load, and that tasks [keep](Context::kept) between them.
+    ///
+    /// A key moves only if its worker is gone, leaving or sick, or to give a new worker its share. So a task must still
+    /// load what it does not find. The key overrides any [`Place`](crate::Place). Unique tasks and shared goals cannot have one.
+    #[inline(always)]
+    fn sticky_key(&self) -> Option<u64> {
+        None
+    }
+
     #[doc(hidden)]
     #[inline(always)]
     fn as_dynamic(&self) -> Option<&DynamicTask> {

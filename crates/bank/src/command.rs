@@ -197,6 +197,7 @@ pub(crate) enum Command<'a> {
     },
     /// From now on, an entry looks up the keys of at most so many goals.
     LimitLookups(u32),
+    Heavy(crate::bank::heavy_jobs::Finding),
     /// Runs of just these jobs are to keep their children until they end.
     Crowded(Vec<JobId>),
     /// A worker is to have tasks from the ready queue.

@@ -67,6 +67,8 @@ enum Command {
     Get(commands::get::Args),
     /// Print what a job's tasks have printed, and their errors, from every worker
     Logs(job::LogsArgs),
+    /// Change a job's weight or deadline
+    Update(job::UpdateArgs),
     /// End a job early
     Cancel(job::Name),
     /// Run a job's parked tasks again
@@ -139,6 +141,7 @@ fn run(command: Command, out: Output, logging: &LogOptions) -> Result<Exit> {
         Command::Get(args) => commands::get::run(args, out),
         Command::Logs(args) => job::logs(args, out),
         Command::Retry(args) => job::retry(args, out),
+        Command::Update(args) => job::update(args, out),
         Command::Cancel(name) => job::cancel(name, out),
         Command::Suspend(args) => suspend::suspend(args, out),
         Command::Resume(args) => suspend::resume(args, out),

@@ -108,7 +108,7 @@ function drawJobs() {
     return ["#job", "#figures", "#logs"].forEach((selector) => show(selector));
   }
   const now = (job, series, format) => (job.state === "running" && series.length ? format(last(series)) : "–");
-  const name = (job) => [Object.assign(el("a", job.name), { href: `#${job.id}` }), " ", el("small", job.id)];
+  const name = (job) => [Object.assign(el("a", job.name), { href: `#${job.id}` }), " ", el("small", job.id, job.owner && ` of ${job.owner}`)];
   const columns = [
     ["Job", "wide", name],
     ["State", "", (job) => pill(job.state, job.state)],

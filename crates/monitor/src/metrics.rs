@@ -134,7 +134,7 @@ impl Collector for Metrics {
         let has_just_ended =
             |job: &JobStatus| *unix_ms < job.submitted_unix_ms + job.elapsed_ms + COST_SHOWN_MS;
         for job in jobs.iter().filter(|job| job.verdict.is_none() || has_just_ended(job)) {
-            let labels = [("name", job.name.clone())];
+            let labels = [("name", job.name.clone()), ("owner", job.settings.owner.clone())];
             let mut series = costs.encode_family(&labels)?;
             series.encode_counter::<[(&str, &str); 0], _, u64>(&job.slot_seconds, None)?;
         }

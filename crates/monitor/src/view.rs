@@ -80,6 +80,7 @@ fn job(status: &JobStatus, history: &History) -> Value {
     json!({
         "id": status.id.to_string(),
         "name": status.name,
+        "owner": status.settings.owner,
         "state": verdict.map_or("running", Verdict::word),
         "reason": verdict.and_then(Verdict::reason),
         "tally": status.tally,

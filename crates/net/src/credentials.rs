@@ -19,11 +19,15 @@ use rustls::client::verify_server_name;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::ParsedCertificate;
+use yasna::BERReaderSeq;
 
 use crate::{NetError, make_private};
 
 /// The name that every certificate has besides its role: it is the authority that tells clusters apart.
 pub(crate) const NODE_NAME: &str = "node.allback";
+
+/// The number by which X.509 knows a common name.
+const COMMON_NAME: [u64; 4] = [2, 5, 4, 3];
 
 pub(crate) const AUTHORITY_FILE: &str = "ca.pem";
 pub(crate) const CERTIFICATE_FILE: &str = "node.pem";
@@ -80,6 +84,22 @@ pub(crate) fn identify(certificate: &CertificateDer) -> Option<Credential> {
     // would give a revoked certificate a new fingerprint.
     let hash = digest(&SHA256, &parsed.subject_public_key_info());
     Some(Credential { role, fingerprint: u64::from_be_bytes(*hash.as_ref().first_chunk()?) })
+}
+
+/// The name that a certificate was made under, or the empty one if it has none in a form that is in use.
+pub(crate) fn common_name(certificate: &CertificateDer) -> String {
+    let Ok(parsed) = webpki::EndEntityCert::try_from(certificate) else { return String::new() };
+    // The subject comes without the head of its sequence.
+    let subject =
+        yasna::construct_der(|it| it.write_sequence(|it| it.next().write_der(parsed.subject())));
+    let attribute =
+        |it: &mut BERReaderSeq| Ok((it.next().read_oid()?, it.next().read_tagged_der()?));
+    let attributes = yasna::parse_der(&subject, |it| {
+        it.collect_sequence_of(|it| it.collect_set_of(|it| it.read_sequence(attribute)))
+    });
+    let mut attributes = attributes.into_iter().flatten().flatten();
+    let name = attributes.find(|(kind, _)| kind.components()[..] == COMMON_NAME);
+    name.and_then(|(_, name)| name.as_str().map(String::from)).unwrap_or_default()
 }
 
 pub(crate) fn read_pem<T: PemObject>(path: &Path) -> Result<T, NetError> {

@@ -19,7 +19,9 @@ use rustls::version::TLS13;
 use rustls::{CertificateError, ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, read_pem, unusable};
+use crate::credentials::{
+    AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, common_name, read_pem, unusable,
+};
 use crate::names::Names;
 use crate::revocation::Revoked;
 use crate::{NetError, read_credential};
@@ -63,6 +65,11 @@ impl Security {
     /// What this node shows its peers.
     pub fn credential(&self) -> Credential {
         self.tls.as_ref().map_or(Credential::PLAIN_TEXT, |tls| tls.own)
+    }
+
+    /// The name that its credential was made under. It is empty without one.
+    pub fn name(&self) -> &str {
+        self.tls.as_ref().map_or("", |tls| &tls.name)
     }
 
     /// Whether this node's authority has signed the credential in `folder`, even if that has expired.
@@ -140,6 +147,7 @@ pub(crate) struct Tls {
     pub acceptor: TlsAcceptor,
     verifier: Arc<dyn ClientCertVerifier>,
     pub own: Credential,
+    name: Arc<str>,
     pub revoked: Revoked,
     pub awaits_revocations: Arc<AtomicBool>,
     pub doubts_replicas: Arc<AtomicBool>,
@@ -154,6 +162,7 @@ impl Tls {
         certificate: CertificateDer<'static>,
         key: PrivateKeyDer<'static>,
     ) -> Result<Tls, Box<dyn std::error::Error>> {
+        let name = common_name(&certificate).into();
         #[allow(deprecated, reason = "only because ring has no post-quantum key exchange")]
         let mut provider = rustls::crypto::ring::default_provider();
         // The fastest suite goes first, since table bytes pass through it.
@@ -187,6 +196,7 @@ impl Tls {
             connector,
             acceptor,
             verifier,
+            name,
             own,
             revoked,
             awaits_revocations,

@@ -1,6 +1,6 @@
 //! The file that makes some objects a copy: JSON, and then a line with the BLAKE3 hash of that.
 //!
-//! Every later release must read it. A new field needs a default, and any other change a new format.
+//! Every later release must read it. Any change needs a new format, since an earlier release would pass over a new field.
 
 use std::collections::{HashMap, HashSet};
 
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Edition, Object, PlaceError, Storage};
 
-pub(crate) const FORMAT: u32 = 2;
+pub(crate) const FORMAT: u32 = 3;
 /// The hash in hex, with a line break on each side.
 const TRAILER_BYTES: usize = 66;
 

@@ -9,6 +9,7 @@ use crate::loan::{Claim, Cleared};
 use crate::mark::RunMarks;
 use crate::membership::Order;
 use crate::nesting::Extent;
+use crate::settings::JobOptions;
 use crate::size::Outgrowth;
 use crate::standing::{FailedRun, MAX_SUCCESSES, Successes};
 use crate::status::TakeBacks;
@@ -93,6 +94,8 @@ pub struct Commit<'a> {
     pub extra_load: i32,
     /// Now and then, what waits on the worker.
     pub summary: Option<QueueSummary>,
+    /// Whether it drains. One that is only busy may have no demand either, and must keep its sticky keys.
+    pub is_draining: bool,
     /// Whether this is the identity's last commit.
     pub leaving: bool,
     /// If it is the last because the process is crashing, the evidence.
@@ -273,6 +276,12 @@ pub enum Request {
         /// For how long its client may be away, if the job is to end with that.
         #[serde(default)]
         patience_ms: Option<u64>,
+        /// The task's key, if it is sticky.
+        #[serde(default)]
+        sticky: Option<crate::task::StickyKey>,
+        /// Its owner and settings. A repeat changes none of those.
+        #[serde(default)]
+        options: Box<JobOptions>,
     },
     /// Ends a job early.
     Cancel(JobId),
@@ -358,6 +367,8 @@ pub enum Request {
     },
     /// Does nothing. Its reply shows that the bank is up.
     Ping,
+    /// Changes the settings of a job that runs.
+    Update(JobId, Box<JobOptions>),
 }
 
 /// What a table holds besides its bytes.
@@ -389,7 +400,7 @@ impl Request {
         match self {
             Submit { tables, .. } => !tables.is_empty(),
             Cancel(_) | Retry(_) | Delete(_) | Unpin { .. } | Remove(_) => false,
-            Request::Suspend(..) => false,
+            Request::Suspend(..) | Request::Update(..) => false,
             // A reader goes straight to the job's home, but may send only small frames.
             Request::Resume(resumption::Order::Add(_, parcel)) => {
                 !parcel.tables.is_empty() || parcel.bytes() > MAX_CALLER_MESSAGE_BYTES * 3 / 4
@@ -516,6 +527,15 @@ pub enum Refusal {
          of them: submit it again if it may run twice"
     )]
     PerhapsDeleted,
+    /// An update has named another owner than the job's.
+    #[error("a job's owner cannot be changed")]
+    OtherOwner,
+    /// It is longer than any name may be.
+    #[error("an owner's name may have at most 256 bytes")]
+    LongOwner,
+    /// Its settings would change nothing any more.
+    #[error("the job has ended")]
+    HasEnded,
 }
 
 #[test]

@@ -121,6 +121,8 @@ pub enum ToBank<'a> {
     },
     /// More of the bytes with which another bank's next batch of work begins. That has the last of them.
     Piece(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// How many slots a worker keeps for light jobs.
+    Kept(crate::reserve::Kept),
 }
 
 /// What a bank sends to a caller.
@@ -185,6 +187,8 @@ pub enum FromBank<'a> {
     },
     /// Another worker has room: give up the [large](crate::size) tasks that wait.
     ShedLarge,
+    /// Keep slots for light jobs. That holds on the next link too, until the worker is told otherwise.
+    Keep(crate::reserve::Keep),
     /// From another worker.
     Deal(Deal),
     /// Another worker has too few tasks of a job, or worse ones.
@@ -235,6 +239,13 @@ pub enum FromBank<'a> {
     Stopped,
     /// All the sorts of task that the worker must not start. Each link begins with none.
     Barred(Vec<crate::standing::Sort>),
+    /// The stakes of jobs that the worker has tasks of, or is about to. A job that is not named has the defaults.
+    Briefings {
+        /// Each replaces what the worker knew of that job.
+        jobs: Vec<(JobId, crate::settings::Stake)>,
+        /// Whether it is to forget all other jobs, as at the start of a link.
+        is_whole: bool,
+    },
     /// An operator asks the worker to leave for good, as a signal would.
     Notice,
     /// The worker is slow, and others are idle: give up runs that are late, so that those can have them.
@@ -413,6 +424,8 @@ pub struct Load {
     pub spare: i64,
     /// The most slots that are free on one worker.
     pub widest: u32,
+    /// Whether light jobs have just come there. The next may have any bank as its home.
+    pub has_light_jobs: bool,
 }
 
 impl Load {
@@ -429,6 +442,7 @@ impl Load {
             tasks: self.tasks.saturating_add(other.tasks),
             spare: self.spare.saturating_add(other.spare),
             widest: self.widest.max(other.widest),
+            has_light_jobs: self.has_light_jobs || other.has_light_jobs,
         }
     }
 }

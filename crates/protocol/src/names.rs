@@ -85,7 +85,7 @@ impl Request {
             Cancel(job) | Retry(job) | Delete(job) | KeepOutput { job, .. } => {
                 Some(Matter::Jobs(job.home()))
             }
-            Request::Suspend(job, _) => Some(Matter::Jobs(job.home())),
+            Request::Suspend(job, _) | Request::Update(job, _) => Some(Matter::Jobs(job.home())),
             Request::Resume(order) => Some(order.matter()),
             Request::SetProgram { job, .. } | Request::KeepProgram(job) => {
                 Some(Matter::Jobs(job.home()))

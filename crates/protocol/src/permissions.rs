@@ -89,6 +89,7 @@ impl Role {
             | Request::Delete(_)
             | Request::Suspend(..)
             | Request::Resume(_)
+            | Request::Update(..)
             | Request::Pin { .. }
             | Request::Unpin { .. }
             | Request::KeepPinned { .. }

@@ -52,6 +52,8 @@ pub struct Successes {
     squares: u64,
     /// How many took longer than the shortest time that is told apart.
     timed: u32,
+    /// How many were sticky. Those say nothing of their worker's speed, since no other has the tasks of its keys.
+    sticky: u32,
 }
 
 impl Successes {
@@ -69,7 +71,13 @@ impl Successes {
             logs,
             squares: logs * log,
             timed: if time > shortest { tasks } else { 0 },
+            sticky: 0,
         }
+    }
+
+    /// So many `tasks` that a sticky one's run has finished.
+    pub fn sticky(job: JobId, kind: Kind, tasks: u32) -> Successes {
+        Successes { sticky: tasks, ..Successes::new(job, kind, tasks, Duration::ZERO) }
     }
 
     /// Adds `more` of the same job and type.
@@ -77,13 +85,15 @@ impl Successes {
     pub fn merge(&mut self, more: Successes) {
         self.tasks = self.tasks.saturating_add(more.tasks);
         self.timed = self.timed.saturating_add(more.timed);
+        self.sticky = self.sticky.saturating_add(more.sticky);
         (self.logs, self.squares) = (self.logs + more.logs, self.squares + more.squares);
     }
 
     /// How much they say about speed, where one run is [`WHOLE_RUN`]. The inner nodes of a tree are tiny on any
     /// machine, and would clear a slow one if they weighed as much as its leaves.
     pub fn weight(&self) -> i64 {
-        i64::from(self.tasks) + (WHOLE_RUN - 1) * i64::from(self.timed.min(self.tasks))
+        i64::from(self.tasks.saturating_sub(self.sticky))
+            + (WHOLE_RUN - 1) * i64::from(self.timed.min(self.tasks))
     }
 
     /// The same without the runs that were too short to be timed.

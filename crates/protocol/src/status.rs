@@ -12,6 +12,7 @@ pub use crate::explain::{AccountKind, Explanation, Holder, HolderKind, Holding, 
 pub use crate::kind::Unmatched;
 use crate::link::Address;
 pub use crate::membership::Removal;
+pub use crate::settings::JobSettings;
 pub use crate::standing::{Bar, Flaw};
 use crate::tables::Usage;
 pub use crate::task::Tally;
@@ -65,6 +66,8 @@ pub struct JobStatus {
     pub id: JobId,
     /// The name that it was submitted under.
     pub name: String,
+    /// Its owner, weight and deadline.
+    pub settings: JobSettings,
     /// How it ended, once it has.
     pub verdict: Option<Verdict>,
     /// When it was submitted, by the clock of its home's leader.

@@ -118,9 +118,43 @@ pub enum Place {
     /// The task was [recalled](crate::message::FromBank::Recall), and goes back to be parked.
     #[doc(hidden)]
     Parked,
+    /// On the worker that has this key, however much waits there.
+    #[doc(hidden)]
+    Sticky(StickyKey),
+}
+
+/// A hash of a sticky task's key. Keys that have the same one merely share a worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StickyKey(pub u32);
+
+impl StickyKey {
+    /// That of a user's key. It is stored, so it must be the same in every build.
+    pub fn of(key: u64) -> StickyKey {
+        StickyKey(crate::fleet::mix(key) as u32)
+    }
 }
 
 impl Place {
+    /// The place of a task that is sticky as well. A goal cannot be.
+    #[doc(hidden)]
+    pub fn stuck_to(self, key: StickyKey) -> Option<Place> {
+        match self {
+            Place::After(members) => Some(Place::After(Members { sticky: Some(key), ..members })),
+            _ => (!self.is_goal()).then_some(Place::Sticky(key)),
+        }
+    }
+
+    /// Its key, if the task is sticky.
+    #[doc(hidden)]
+    #[inline]
+    pub fn sticky(self) -> Option<StickyKey> {
+        match self {
+            Place::Sticky(key) => Some(key),
+            Place::After(members) => members.sticky,
+            _ => None,
+        }
+    }
+
     /// Whether the task must go to a certain bank, and may be dropped there as a duplicate.
     #[doc(hidden)]
     #[inline]
@@ -139,12 +173,14 @@ pub struct Members {
     pub count: u32,
     /// The sum with which the scope begins. The worker fills it in.
     pub marks: Mark,
+    /// The key of their continuation, if that is sticky.
+    pub sticky: Option<StickyKey>,
 }
 
 impl Members {
     /// So many, whose marks have yet to be added up.
     pub const fn new(count: u32) -> Members {
-        Members { count, marks: Mark::ZERO }
+        Members { count, marks: Mark::ZERO, sticky: None }
     }
 }
 
@@ -155,17 +191,17 @@ impl<'de> Deserialize<'de> for Members {
         #[serde(untagged)]
         enum Stored {
             Count(u32),
-            Both { count: u32, marks: Mark },
+            Fields { count: u32, marks: Mark, sticky: Option<StickyKey> },
         }
 
-        let (count, marks) = match from.is_human_readable() {
+        let (count, marks, sticky) = match from.is_human_readable() {
             false => Deserialize::deserialize(from)?,
             true => match Stored::deserialize(from)? {
-                Stored::Count(count) => (count, Mark::ZERO),
-                Stored::Both { count, marks } => (count, marks),
+                Stored::Count(count) => (count, Mark::ZERO, None),
+                Stored::Fields { count, marks, sticky } => (count, marks, sticky),
             },
         };
-        Ok(Members { count, marks })
+        Ok(Members { count, marks, sticky })
     }
 }
 
@@ -192,10 +228,8 @@ pub struct Delivery<'a> {
     pub label: Label,
     /// Drawn as it was spawned.
     pub mark: Mark,
-    /// Whether it came here for its key.
-    pub keyed: bool,
-    /// Whether it is here as a [reader](Place::Reader).
-    pub is_reader: bool,
+    /// Why it is at this worker.
+    pub tie: Tie,
     /// Whether its parent ran on another worker.
     pub moved: bool,
     /// What it needs of its worker, if it is [large](crate::size).
@@ -206,6 +240,8 @@ pub struct Delivery<'a> {
     pub is_given_up: bool,
     /// The [version](crate::commit::Commit::flushed) under which an earlier run has flushed, if any has.
     pub flushed_as: Option<u32>,
+    /// Whether it has failed so often that it should run where its bank has aimed it.
+    pub keeps_failing: bool,
     /// The serial number under which the worker has [claimed](crate::loan::Claim) it, if it has.
     pub claim: Option<u64>,
     /// The tables of which it holds a share.
@@ -213,6 +249,42 @@ pub struct Delivery<'a> {
     /// The user's value, encoded.
     #[serde(with = "serde_bytes")]
     pub payload: &'a [u8],
+}
+
+/// What ties a task to the worker that has it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Tie {
+    /// Any other would do as well.
+    #[default]
+    None,
+    /// It came for its key.
+    Key,
+    /// It came as a [reader](Place::Reader).
+    Reader,
+    /// It is [sticky](Place::Sticky). If the worker gave it up, the bank would only send it back.
+    Sticky,
+}
+
+impl From<Label> for Delivery<'_> {
+    /// A task without payload or tables, to which nothing has happened yet.
+    fn from(label: Label) -> Self {
+        let (mark, tie, moved, needs, hindered) = Default::default();
+        let (is_given_up, flushed_as, claim, tables, payload) = Default::default();
+        Delivery {
+            label,
+            mark,
+            tie,
+            moved,
+            needs,
+            hindered,
+            is_given_up,
+            flushed_as,
+            keeps_failing: false,
+            claim,
+            tables,
+            payload,
+        }
+    }
 }
 
 /// One result of a job.

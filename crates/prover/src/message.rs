@@ -68,6 +68,7 @@ pub(crate) struct Child<'a> {
     pub priority: f64,
     pub place: Place,
     pub slots: u32,
+    pub sticky_key: Option<u64>,
     pub pool: Option<&'a str>,
     pub arguments: &'a [u8],
 }
@@ -191,18 +192,24 @@ fn child<'a>(
     arguments: &'a [u8],
 ) -> Result<Child<'a>, Problem> {
     let (mut tables, mut priority, mut place, mut slots) = (Vec::new(), 0.0, Place::Anywhere, 1);
-    let mut pool = None;
+    let (mut is_sticky, mut pool) = (false, None);
     for option in options {
         match option.split_once('=') {
             Some(("tables", list)) => tables = numbers(list)?,
             Some(("pool", word)) => pool = Some(word),
+            None if *option == "sticky" => is_sticky = true,
             Some(("priority", word)) => priority = number(word)?,
             Some(("slots", word)) => slots = number(word)?,
             Some(("key", word)) => place = Place::Key(number(word)?),
             _ => return Err(format!("there is no option `{option}`")),
         }
     }
-    Ok(Child { name: name(word)?, tables, priority, place, slots, pool, arguments })
+    let sticky_key = match place {
+        _ if !is_sticky => None,
+        Place::Key(key) => Some(key),
+        _ => return Err("a task that is `sticky` needs a `key=`".into()),
+    };
+    Ok(Child { name: name(word)?, tables, priority, place, slots, sticky_key, pool, arguments })
 }
 
 fn wait<'a>(
@@ -441,6 +448,7 @@ mod tests {
             priority: -3.5,
             place: Place::Key(7),
             slots: 1,
+            sticky_key: None,
             pool: None,
             arguments: b" a : \xff ",
         };

@@ -326,7 +326,7 @@ impl Conversation<'_> {
     }
 
     fn task(&self, line: &[u8], child: Child) -> Result<Prioritized, Error> {
-        let Child { name, tables, priority, slots, pool, arguments, .. } = child;
+        let Child { name, tables, priority, slots, sticky_key, pool, arguments, .. } = child;
         let tables = self.choose(line, &tables)?;
         let (types, arguments) = (&self.process.types, arguments.to_vec());
         let own = || (name, types.get(name).map_or("", String::as_str));
@@ -344,7 +344,7 @@ impl Conversation<'_> {
                 priority: 0,
             },
         };
-        let task = task.with_priority(priority).with_slots(slots);
+        let task = task.with_priority(priority).with_slots(slots).with_sticky_key(sticky_key);
         Ok(task.with_pool(pool.map(String::from)))
     }
 

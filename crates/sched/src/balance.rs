@@ -115,7 +115,9 @@ impl Survey {
 /// Whether another bank should hear of this `load` at once, when it last heard of `told`.
 pub fn is_news(load: Load, told: Load) -> bool {
     let has_doubled = told.spare.abs_diff(load.spare) > told.spare.unsigned_abs() / 2;
-    has_doubled && (told.spare < 0 || load.spare < 0) || (load.width == 0) != (told.width == 0)
+    has_doubled && (told.spare < 0 || load.spare < 0)
+        || (load.width == 0) != (told.width == 0)
+        || load.has_light_jobs != told.has_light_jobs
 }
 
 #[cfg(test)]

@@ -8,6 +8,7 @@
 //! - Tasks that read large tables are found by [`ReadStats`], and dealt out by [`Spread`].
 //! - [`Room`] says when a task can start that needs more than one slot, and [`memory`] how many fit.
 //! - A bank's leader evens out queues by [`balance`], and their jobs and priorities by [`mixing`].
+//! - It has workers keep a [`reserve`] of slots, so that small jobs start at once.
 //! - A bank tells a bad task from a bad worker by each task's [tries](retry) and each worker's [`standing`].
 //! - [`tuning`] has all the constants.
 
@@ -19,6 +20,7 @@ pub mod mixing;
 mod order;
 mod policy;
 mod read_stats;
+pub mod reserve;
 pub mod retry;
 mod room;
 mod soonest;

@@ -114,6 +114,11 @@ impl Tries {
         self.aim = Some((site, risk));
     }
 
+    /// Whether any bank has done so.
+    pub fn are_aimed(&self) -> bool {
+        self.aim.is_some()
+    }
+
     /// Which of the `others` the task should go to, when that is the `best` which the bank `here` has.
     pub fn better_bank(
         &self,

@@ -125,6 +125,45 @@ pub const SHED_PATIENCE: Duration = Duration::from_millis(40);
 /// For so long at first, no small task starts while a large one waits for room.
 pub const FIRST_RESERVATION: Duration = Duration::from_secs(1);
 
+/// A job is heavy once it has had its fair share for this long, and wanted more.
+pub const HEAVY_AFTER: Duration = Duration::from_secs(2);
+/// So many times sooner, if it has three quarters of all slots, or if the runs of heavy jobs are short.
+pub const HEAVY_HASTE: u32 = 8;
+/// While light jobs come, one slot in so many is kept vacant for the next.
+pub const SLOTS_PER_VACANCY: u32 = 50;
+/// One in so many is never kept.
+pub const SLOTS_PER_HEAVY: u32 = 16;
+/// More light jobs are expected until so many runs of a heavy job could have followed each other since the last.
+pub const RESERVE_RUNS: u32 = 8;
+/// What such a run is taken to last, until one has ended.
+pub const UNKNOWN_RUN: Duration = Duration::from_secs(10);
+/// The bounds on the time for which they are expected.
+pub const RESERVE_LASTS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(600));
+/// Slots that light jobs have used may stay vacant besides, up to so many times the root of their mean use.
+pub const SLACK_ROOTS: f64 = 3.0;
+/// The slots that heavy jobs will leave within this time are taken off that.
+pub const SOON_ENOUGH: Duration = Duration::from_millis(50);
+/// That use is forgotten so many times faster than the last light job is.
+pub const SLACK_PACE: f64 = 8.0;
+/// However small its share, a light job may have one in so many of the slots, up to the second number.
+pub const FEW_SLOTS: (u32, u32) = (16, 8);
+/// While too few slots are vacant, the number of workers that are asked for one doubles this often.
+pub const ASKING_DOUBLES: Duration = Duration::from_millis(25);
+/// An owner floods if its light jobs want over so many times its share.
+pub const FLOOD_SHARES: u64 = 2;
+/// A job with no more tasks than this may take the last vacant slots.
+pub const NARROW_JOB: u32 = 16;
+/// A wider one may take one more of them for each run in a row that was no longer than this.
+pub const BRIEF_RUN: Duration = Duration::from_millis(250);
+/// A light job's task waits on a worker for this long before it goes back to the bank, which takes about as long.
+pub const PATIENCE: Duration = Duration::from_millis(5);
+/// Until it has failed so often, that matters more than where its bank has aimed its next try.
+pub const FREE_TRIES: u32 = 3;
+/// The pace of commits on a worker that has light jobs, however many workers its bank has.
+pub const LIGHT_COMMIT_INTERVAL: Duration = Duration::from_millis(2);
+/// What looking at one worker or job uses up of a leader's pace of plans for its reserve.
+pub const PLAN_COST: Duration = Duration::from_micros(2);
+
 /// The first pause between a task's tries, and the longest. Once the trouble has ended, P5 allows 5 s in which no
 /// task runs, and that must leave time to place it again.
 pub const PAUSES_MS: (u64, u64) = (25, 2000);

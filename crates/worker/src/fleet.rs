@@ -180,6 +180,11 @@ impl Fleet {
         self.all.len()
     }
 
+    /// The worker that has joined last.
+    pub fn newest(&self) -> Option<WorkerId> {
+        self.all.iter().copied().max()
+    }
+
     pub fn domains_per_worker(&self) -> f64 {
         self.domains_per_worker
     }

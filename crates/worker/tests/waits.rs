@@ -69,14 +69,14 @@ impl Story {
         let (scope, depth, priority, family) = Default::default();
         let label =
             Label { job: self.job, scope, kind: Kind(0), depth, priority, family, extra_slots };
-        let (keyed, is_reader, moved, claim, tables, payload) = Default::default();
+        let (tie, moved, claim, tables, payload) = Default::default();
         let task = Delivery {
             is_given_up: false,
             flushed_as: None,
+            keeps_failing: false,
             label,
             mark: Default::default(),
-            keyed,
-            is_reader,
+            tie,
             moved,
             needs,
             hindered,

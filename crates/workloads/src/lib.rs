@@ -112,6 +112,7 @@ pub fn worker() -> Worker {
         .task::<search::Goal>()
         .task::<weather::Goal>()
         .task::<weather::Hog>()
+        .task::<weather::Request>()
         .task::<shapes::Work>()
         .task::<shapes::Close>()
         .task::<scatter::Start>()

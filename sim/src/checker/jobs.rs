@@ -322,6 +322,10 @@ impl Checker {
                 assert!(is_fair, "P6: job {id} failed without cause: {reason}");
                 self.report.failed += 1;
             }
+            Verdict::Failed { reason } if reason.contains("by its deadline") => {
+                assert!(self.may_be_late(root), "P6: job {id} failed before its time: {reason}");
+                self.report.late_jobs += 1;
+            }
             Verdict::Failed { reason } if reason.contains("lost with bank") => {
                 assert!(
                     self.may_have_lost_work(root),
@@ -378,6 +382,11 @@ impl Checker {
     pub fn is_done(&self, root: TaskNo) -> bool {
         let job = self.submitted.get(&root).and_then(|job| self.jobs.get(job));
         job.is_some_and(|job| job.verdict == Some(Verdict::Done))
+    }
+
+    /// When the job that began with `root` had its verdict.
+    pub fn announced_at(&self, root: TaskNo) -> Time {
+        self.jobs[&self.submitted[&root]].announced_at
     }
 
     pub fn longest_wait_for_a_verdict(&self, since: Time) -> Duration {

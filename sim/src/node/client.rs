@@ -100,6 +100,14 @@ impl Identity {
             self.submit(mission, table.as_slice()).await?;
         }
         drop(table);
+        for (time, options) in &mission.updates {
+            self.sleep(*time).await;
+            self.shared.checker().wishing(mission.root, options);
+            let request = Request::Update(job, options.clone().into());
+            if let (_, Outcome::Ok) = self.request_of_home(request, &[]).await {
+                self.shared.checker().updated();
+            }
+        }
         let job = self.suspend_now_and_then(mission.root, job, &notes).await?;
         if let Some(time) = mission.cancels_after {
             self.sleep(time).await;
@@ -158,6 +166,7 @@ impl Identity {
 
     async fn submit(&self, mission: &Mission, tables: &[Table]) -> Option<JobId> {
         self.shared.checker().submitting(mission.root);
+        self.shared.checker().wishing(mission.root, &mission.options);
         let request = Request::Submit {
             patience_ms: mission.patience.map(|it| it.as_millis() as u64),
             name: job_name(mission.root),
@@ -172,6 +181,8 @@ impl Identity {
             call: Some(self.shared.draw_mark().0.into()),
             earliest: Vec::new(),
             extra_slots: 0,
+            sticky: self.shared.sticky_key(mission.root),
+            options: mission.options.clone().into(),
         };
         match self.request_of_home(request, tables).await.1 {
             Outcome::Job(job) => {

@@ -166,6 +166,7 @@ impl Identity {
             job: (**record).clone(),
             call: copy.id,
             program: None,
+            options: Default::default(),
         });
         let (held, mut job) = (Vec::from_iter(tables.values().cloned()), None);
         self.shared.checker().deleting(copy.cut.job);

@@ -10,6 +10,7 @@ use allback_protocol::goal::{self, GoalKey};
 use allback_protocol::limits::MAX_REQUESTS;
 use allback_protocol::message::{Answer, Query};
 use allback_protocol::names::Matter;
+use allback_protocol::settings::JobOptions;
 use allback_protocol::status::{JobStatus, Verdict};
 use allback_protocol::task::Output;
 use allback_protocol::{JobId, TableId};
@@ -125,6 +126,7 @@ impl Job {
             results,
             shared,
             parked: Default::default(),
+            settings: Default::default(),
         };
         Job::new(client, status)
     }
@@ -171,6 +173,11 @@ impl Job {
     /// Ends it early, unless it has ended. The verdict follows once every node has dropped its tasks.
     pub fn cancel(&self) -> Result<(), Error> {
         self.client.request(Request::Cancel(self.id), Handles::new()).map(drop)
+    }
+
+    /// Changes its weight or its deadline, unless it has ended. When this returns, that is saved.
+    pub fn update(&self, options: JobOptions) -> Result<(), Error> {
+        self.client.request(Request::Update(self.id, options.into()), Handles::new()).map(drop)
     }
 
     /// Has its [parked](Client::parking_failures) tasks run again, with all of their tries.

@@ -41,8 +41,9 @@ impl<'a> Load<'a> {
         program: Option<Likeness>,
     ) -> Result<Load<'a>, Error> {
         check_name(&job.name)?;
-        let (name, loader) =
-            (job.name.clone(), Loader::new(Head { copy, job, call: new_call()?, program }));
+        let options = (*client.2).clone();
+        let head = Head { copy, job, call: new_call()?, program, options };
+        let (name, loader) = (head.job.name.clone(), Loader::new(head));
         let mut load = Load { client, name, loader, reminder: JoinSet::new() };
         load.catch_up(&Handles::new())?;
         Ok(load)

@@ -33,8 +33,10 @@ use allback_protocol::kind::SHIPPED;
 use allback_protocol::link::Address;
 use allback_protocol::message::{Answer, Query};
 use allback_protocol::names::Matter;
+use allback_protocol::settings::JobOptions;
 use allback_protocol::status::JobStatus;
 use allback_protocol::tables::Likeness;
+use allback_protocol::task::StickyKey;
 use allback_protocol::{BankId, JobId, codec};
 use allback_store::{Mapped, Nested, Reader};
 use allback_worker::{Handle, Handles, Outcome};
@@ -70,7 +72,7 @@ const FIRST_PATIENCE: Duration = Duration::from_millis(300);
 /// it. Its own table references do not, and also end if the cluster does not hear from it for a
 /// few seconds: see [`Error::Fenced`].
 #[derive(Clone)]
-pub struct Client(Arc<ClientState>, Manner);
+pub struct Client(Arc<ClientState>, Manner, Arc<JobOptions>);
 
 /// How a client submits jobs.
 #[derive(Clone, Copy, Default)]
@@ -132,6 +134,7 @@ impl Client {
                 background,
             }),
             Manner::default(),
+            Arc::default(),
         ))
     }
 
@@ -140,7 +143,7 @@ impl Client {
     pub fn reconnect(&self) -> Result<Client, Error> {
         let options = self.0.options.clone();
         Client::connect(ClientOptions { join: self.0.first_bank_addresses(), ..options })
-            .map(|new| Client(new.0, self.1))
+            .map(|new| Client(new.0, self.1, self.2.clone()))
     }
 
     // Gains: one bad task costs only itself, and not the hours of its search. Off by default, since a
@@ -149,7 +152,22 @@ impl Client {
     /// The same client, but a job that it submits [parks](JobStatus::parked) each task that is given up, and
     /// goes on with the rest. It cannot be done until those are [retried](Job::retry).
     pub fn parking_failures(&self) -> Client {
-        Client(self.0.clone(), Manner { parks: true, ..self.1 })
+        Client(self.0.clone(), Manner { parks: true, ..self.1 }, self.2.clone())
+    }
+
+    /// The same client, but each job that it submits or resumes gets these settings.
+    ///
+    /// Unless they name an owner, a new job belongs to `ALLBACK_OWNER`, or else to the name of the client's
+    /// credential. A repeated submission changes no setting: [`Job::update`] does.
+    ///
+    /// ```no_run
+    /// # fn serve(client: allback::Client) -> Result<(), allback::Error> {
+    /// let acme = client.with_job_options(allback::JobOptions::new().owner("acme"));
+    /// let job = acme.submit_json("acme/proof", "goal", "{}")?;
+    /// # Ok(()) }
+    /// ```
+    pub fn with_job_options(&self, options: JobOptions) -> Client {
+        Client(self.0.clone(), self.1, options.into())
     }
 
     /// Starts a job with `task` as its first task. When this returns, the job is saved.
@@ -383,6 +401,7 @@ impl Client {
         let (payload, tables) = payload::encode_first_task(task)?;
         let (type_name, kind) = shape::type_of(task)?;
         check_name(name).and(check_name(&type_name))?;
+        let owner = std::env::var("ALLBACK_OWNER").ok().filter(|owner| !owner.is_empty());
         let request = Request::Submit {
             name: name.into(),
             type_name: type_name.into(),
@@ -395,6 +414,8 @@ impl Client {
             parks: self.1.parks,
             call: Some(call),
             earliest: Vec::new(),
+            sticky: task.sticky_key().map(StickyKey::of),
+            options: JobOptions::clone(&self.2).of_client(owner, self.0.security.name()).into(),
             patience_ms: self.1.patience.map(|it| it.as_millis().try_into().unwrap_or(u64::MAX)),
         };
         // Here, since getting an identity may wait for the thread that the future runs on.

@@ -2,8 +2,10 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use allback_place::{Location, PlaceError, Saved, Storage};
+use allback_protocol::settings::{JobOptions, JobSettings};
 use allback_protocol::status::Verdict;
 use allback_protocol::suspension::records::Page;
 use allback_protocol::tables::Likeness;
@@ -96,6 +98,7 @@ fn resume(
     if let Some(job) = load.job().filter(|_| load.is_whole()) {
         return program.iter().try_for_each(|it| mend(&job, it, is_repeat)).map(|()| job);
     }
+    check_deadline(record.settings.clone(), &client.2)?;
     background.wait(saved.check_records())?;
     let index = background.wait(saved.index())?;
     // Another job here may have a table of the same short id, and a worker's own program may keep things under that. A
@@ -120,6 +123,17 @@ fn resume(
     }
     let job = load.finish()?;
     program.iter().try_for_each(|_| job.retry()).map(|()| job)
+}
+
+/// A job whose deadline has passed would fail at once, but only after all of its tables had been copied.
+fn check_deadline(settings: JobSettings, options: &JobOptions) -> Result<(), Error> {
+    let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    if settings.with(options, now_ms)?.deadline_unix_ms.is_some_and(|at| at <= now_ms) {
+        return Err(Error::NotResumed(
+            "its deadline has passed: give it a new one, or none".into(),
+        ));
+    }
+    Ok(())
 }
 
 /// For a job that was resumed before. If that has ended, its verdict must not pass for that of a new program.

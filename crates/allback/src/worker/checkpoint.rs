@@ -14,7 +14,7 @@ impl Context {
     /// Only while it [is draining](Context::is_draining) does the run end here: this then gives
     /// [`Error::Cancelled`], and `rest` runs elsewhere. Pass any error on.
     ///
-    /// It stays the same task, with its scope, depth, priority, slots, tries and [flushed](Context::flush) names. A
+    /// It stays the same task, with its scope, depth, priority, slots, sticky key, tries and [flushed](Context::flush) names. A
     /// [limit](Context::limit) ends if anything has taken effect, since the task that it names would do that again.
     /// It keeps its [pool](Task::pool) unless `rest` names one.
     /// `rest` gets no [results](Context::results) of a scope, so it must hold what it needs of those.

@@ -76,7 +76,7 @@ impl DynamicTask {
 
     /// The same task, with a [float](Task::float_priority) in place of its priority.
     pub fn with_priority(self, priority: f64) -> Prioritized {
-        Prioritized { task: self, priority, slots: 1, pool: None }
+        Prioritized { task: self, priority, slots: 1, sticky_key: None, pool: None }
     }
 }
 
@@ -90,6 +90,8 @@ pub struct Prioritized {
     #[serde(skip)]
     slots: u32,
     #[serde(skip)]
+    sticky_key: Option<u64>,
+    #[serde(skip)]
     pool: Option<String>,
 }
 
@@ -97,6 +99,11 @@ impl Prioritized {
     /// The same task, which takes so many [slots](Task::slots).
     pub fn with_slots(self, slots: u32) -> Prioritized {
         Prioritized { slots, ..self }
+    }
+
+    /// The same task, with this [sticky key](Task::sticky_key) or none.
+    pub fn with_sticky_key(self, sticky_key: Option<u64>) -> Prioritized {
+        Prioritized { sticky_key, ..self }
     }
 
     /// The same task, in this [pool](Task::pool) or in none.
@@ -114,6 +121,10 @@ impl Task for Prioritized {
 
     fn slots(&self) -> u32 {
         self.slots
+    }
+
+    fn sticky_key(&self) -> Option<u64> {
+        self.sticky_key
     }
 
     fn pool(&self) -> Option<&str> {

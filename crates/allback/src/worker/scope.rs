@@ -105,7 +105,8 @@ impl Context {
     fn finish_scope(&mut self, at: usize) -> Result<(), Error> {
         let members = Members::new((self.count_children() - at - 1) as u32);
         if let Some(unsent) = at.checked_sub(self.spending.sent_children as usize) {
-            self.effects.children[unsent].place = Place::After(members);
+            let place = &mut self.effects.children[unsent].place;
+            *place = Place::After(Members { sticky: place.sticky(), ..members });
             return Ok(());
         }
         let rest = self.take_children_to_send();

@@ -105,6 +105,8 @@ impl Bank {
             ("bytes of jobs", self.jobs.bytes()),
             ("parts of jobs", self.parts.remembered()),
             ("names", self.names.remembered(&self.directory)),
+            ("settings of jobs", self.settings.remembered()),
+            ("heavy jobs", self.heavy.jobs().len()),
             ("loads", self.loads.jobs().len()),
             ("tables", self.catalog.len()),
             ("bytes of tables", self.catalog.bytes() as usize),

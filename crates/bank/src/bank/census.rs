@@ -44,7 +44,7 @@ pub(crate) fn waiting_tasks(bank: &Bank) -> BTreeMap<String, u64> {
 }
 
 /// Those on disk are taken to be like those in memory.
-fn by_kind(tasks: &TaskQueue, sharers: usize) -> BTreeMap<Kind, f64> {
+pub(super) fn by_kind(tasks: &TaskQueue, sharers: usize) -> BTreeMap<Kind, f64> {
     let (levels, in_memory) = (tasks.levels(), tasks.holdings().len().max(1));
     let affordable = SAMPLE_BYTES * in_memory / levels.task_bytes().max(1);
     let count = (SAMPLE.min(affordable) / sharers).max(1);

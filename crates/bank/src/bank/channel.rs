@@ -34,6 +34,7 @@ use super::job_queues::JobQueues;
 use super::pace::Pace;
 use super::remote_call::RemoteCall;
 use super::removal::RemovalMessage;
+use super::settings::Introductions;
 use super::shared::{GraphMessage, Step};
 use super::task::Task;
 use super::task_report::TaskReport;
@@ -93,6 +94,8 @@ pub(super) enum Item {
     /// Ahead of the names that those jobs had.
     Deleted(Vec<super::homes::deleted::Deletion>),
     Forgotten(super::homes::deleted::Forgotten),
+    /// About a job's [settings](super::settings).
+    Settings(JobId, Box<super::settings::Message>),
 }
 
 impl Item {
@@ -102,7 +105,7 @@ impl Item {
             Item::Task(_, task) | Item::Goal(_, task) => Some(task.job()),
             Item::TaskReport(report) => report.job,
             Item::Shared(message) => message.job(),
-            Item::Payload(job, ..) => Some(*job),
+            Item::Payload(job, ..) | Item::Settings(job, _) => Some(*job),
             Item::SeenKeys(message) => message.share().map(Share::account),
             Item::Suspension(cut, _) => Some(cut.job),
             _ => None,
@@ -156,6 +159,7 @@ impl Item {
                 Vec::new()
             }
             Item::Cost(..) | Item::Unfinished(_) => Vec::new(),
+            Item::Settings(..) => Vec::new(),
             Item::Cancel(_) | Item::Forget(_) | Item::Windows(_) => Vec::new(),
         }
     }
@@ -192,6 +196,8 @@ pub(crate) struct Channels {
     /// Whether this entry seals the credit lane whatever the pace. False between entries.
     #[serde(default)]
     pub(super) is_credit_urgent: bool,
+    #[serde(default)]
+    pub(super) introductions: Introductions,
 }
 
 /// The way to one bank. All credit that leaves goes through here.
@@ -201,6 +207,8 @@ pub(super) struct Sender<'a> {
     balance: Option<&'a mut Balance>,
     window_bytes: usize,
     is_credit_urgent: &'a mut bool,
+    to: BankId,
+    introductions: &'a mut Introductions,
 }
 
 /// This bank's end of the channel with one other bank.
@@ -242,8 +250,8 @@ pub(crate) struct Outbox {
 
 impl Channels {
     pub(super) fn new(window_bytes: usize) -> Channels {
-        let (by_bank, parked, balance, is_credit_urgent) = Default::default();
-        Channels { by_bank, parked, balance, window_bytes, is_credit_urgent }
+        let (by_bank, parked, balance, is_credit_urgent, introductions) = Default::default();
+        Channels { by_bank, parked, balance, window_bytes, is_credit_urgent, introductions }
     }
 
     /// This end of the channel with a member, once anything has gone through it.
@@ -254,13 +262,12 @@ impl Channels {
     /// Where to put what is addressed to `bank`, whether or not it is still a member.
     pub(super) fn with(&mut self, bank: BankId) -> Sender<'_> {
         let (window_bytes, is_credit_urgent) = (self.window_bytes, &mut self.is_credit_urgent);
-        match self.parked.get_mut(&bank) {
-            Some(channel) => Sender { channel, balance: None, window_bytes, is_credit_urgent },
-            None => {
-                let channel = self.by_bank.entry(bank).or_default();
-                Sender { channel, balance: Some(&mut self.balance), window_bytes, is_credit_urgent }
-            }
-        }
+        let (channel, balance) = match self.parked.get_mut(&bank) {
+            Some(channel) => (channel, None),
+            None => (self.by_bank.entry(bank).or_default(), Some(&mut self.balance)),
+        };
+        let introductions = &mut self.introductions;
+        Sender { channel, balance, window_bytes, is_credit_urgent, to: bank, introductions }
     }
 
     /// Counts a batch as received, unless it is a repeat or came too early.
@@ -543,6 +550,11 @@ impl Channels {
 impl Sender<'_> {
     /// Encodes an item. Its credit lives on in the bytes, so the caller must let go of it.
     pub fn push(&mut self, lane: Lane, item: &Item) {
+        if lane == Lane::Work
+            && let Some(settings) = self.introductions.before(item, self.to)
+        {
+            self.push(lane, &settings);
+        }
         if let Some(balance) = &mut self.balance {
             item.visit_credit(*balance, Balance::raise, Balance::lower);
         }

@@ -9,7 +9,7 @@
 use super::deferred::Budget;
 use super::job_part::Has;
 use super::tables::CleanupJobs;
-use super::{Bank, Effect, cancel, deferred, resume};
+use super::{Bank, Effect, cancel, deferred, resume, sticky};
 
 /// Closing an account takes about as long as dropping this many tasks.
 const CLOSING_UNITS: usize = 4;
@@ -19,6 +19,7 @@ const YIELDING: usize = 4;
 #[derive(Clone, Copy)]
 enum Chore {
     PlaceDisplaced,
+    MoveSticky,
     PlaceChildren,
     LookUpGoals,
     DoDeferred,
@@ -34,8 +35,9 @@ enum Chore {
 
 impl Chore {
     /// In this order, the fewest rounds are needed.
-    const ALL: [Chore; 12] = [
+    const ALL: [Chore; 13] = [
         Chore::PlaceDisplaced,
+        Chore::MoveSticky,
         Chore::PlaceChildren,
         Chore::LookUpGoals,
         Chore::DoDeferred,
@@ -52,6 +54,7 @@ impl Chore {
     fn is_due(self, bank: &Bank) -> bool {
         match self {
             Chore::PlaceDisplaced => bank.queues.has_displaced(),
+            Chore::MoveSticky => sticky::can_move(bank),
             Chore::PlaceChildren => bank.parts.any(Has::Unplaced),
             Chore::LookUpGoals => bank.parts.any(Has::GoalsToLookUp),
             Chore::DoDeferred => bank.deferred.has_items(),
@@ -71,6 +74,7 @@ impl Chore {
     fn run(self, bank: &mut Bank, budget: &mut Budget, effects: &mut Vec<Effect>) {
         match self {
             Chore::PlaceDisplaced => bank.place_displaced(budget),
+            Chore::MoveSticky => sticky::move_on(bank, budget),
             Chore::PlaceChildren => bank.place_unplaced(budget),
             Chore::LookUpGoals => bank.sift_goals(budget),
             Chore::DoDeferred => deferred::work_off(bank, budget),

@@ -75,6 +75,9 @@ impl Bank {
         let demand = identity.profile.runs_tasks().then_some(commit.demand);
         (identity.demand, identity.absence) = (demand.unwrap_or_default(), None);
         identity.extra_load = commit.extra_load;
+        if std::mem::replace(&mut identity.is_draining, commit.is_draining) && !commit.is_draining {
+            self.queues.sticky.reconsider();
+        }
         identity.cleared = identity.cleared.max(commit.cleared);
         if let Some(mut summary) = commit.summary.take() {
             summary.stocks.truncate(MAX_JOBS);

@@ -73,6 +73,7 @@ impl Bank {
         super::suspend::note_arrival(self, &item);
         match item {
             Item::Suspension(cut, message) => super::suspend::handle(self, from, cut, *message),
+            Item::Settings(job, message) => super::settings::handle(self, from, job, *message),
             Item::Task(Place::Anywhere, task) => self.keep(task),
             Item::Task(place, task) => self.place_here(place, task),
             Item::Goal(key, task) => self.receive_goal(key, task),

@@ -67,7 +67,7 @@ fn a_wide_task_that_has_taken_a_checkpoint_does_not_pass_for_untried() {
     let mut ledger = allback_credit::Ledger::new(bank, 64);
     let [mut task, heir] = [(); 2].map(|()| {
         Task::first(ledger.open(), Kind(0), Vec::new(), &[], WorkerId::reader(bank))
-            .with_extra_slots(1)
+            .with_wishes(1, None)
     });
     assert!(task.is_untried());
     let mut heirs = Heirs::new(vec![ids], WorkerId::reader(bank), bank, 0);

@@ -34,6 +34,8 @@ pub(crate) struct HeldTasks {
     scopes: BTreeMap<ScopeId, u32>,
     keyed: u32,
     #[serde(default)]
+    sticky: u32,
+    #[serde(default)]
     trail: u64,
 }
 
@@ -88,7 +90,11 @@ impl HeldTasks {
         self.keyed
     }
 
-    pub(super) fn sizes(&self) -> &SizesByJob {
+    pub fn sticky(&self) -> u32 {
+        self.sticky
+    }
+
+    pub fn sizes(&self) -> &SizesByJob {
         &self.sizes
     }
 
@@ -107,7 +113,7 @@ impl HeldTasks {
     }
 
     /// Those that need more than any one slot.
-    pub(super) fn large(&self) -> impl Iterator<Item = &Task> {
+    pub fn large(&self) -> impl Iterator<Item = &Task> {
         self.large.iter().filter_map(|id| self.get(id))
     }
 
@@ -143,6 +149,7 @@ impl HeldTasks {
         task.scope().inspect(|&scope| *self.scopes.entry(scope).or_default() += 1);
         self.hindered.extend(task.trouble().map(|_| id));
         self.large.extend(task.is_large().then_some(id));
+        self.sticky += u32::from(task.is_sticky());
         self.by_id.insert(id, task);
     }
 
@@ -160,6 +167,7 @@ impl HeldTasks {
             }
         }
         self.keyed -= u32::from(task.keyed);
+        self.sticky -= u32::from(task.is_sticky());
         Some(task)
     }
 
@@ -168,6 +176,11 @@ impl HeldTasks {
             let (runs, Hindrance { reason, .. }) = (held.hindered(), Hindrance::new(task, reason));
             held.history.get_or_insert_default().hindered = (runs.saturating_add(1), reason);
         }
+    }
+
+    /// The jobs that these tasks are of.
+    pub fn jobs(&self) -> impl Iterator<Item = AccountId> {
+        self.sizes.iter().map(|(job, _)| job)
     }
 
     /// Those of `accounts` that are the job or scope of one of these tasks.

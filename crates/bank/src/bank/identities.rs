@@ -56,6 +56,8 @@ pub(crate) struct Identity {
     pub(super) extra_load: i32,
     /// While it is absent its demand is none, and this is what it was before.
     pub absence: Option<WorkerDemand>,
+    #[serde(default)]
+    pub(super) is_draining: bool,
     /// What waited on it at the commit of this number.
     pub summary: (u64, QueueSummary),
     /// How many of its commits have been applied.
@@ -236,6 +238,7 @@ impl Identities {
             named: TaskTypes::default(),
             summary: Default::default(),
             absence: None,
+            is_draining: false,
             commits: 0,
             replies: Vec::new(),
             unfilled: BTreeSet::new(),

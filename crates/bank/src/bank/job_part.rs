@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use allback_credit::Ledger;
+use allback_protocol::settings::Stake;
 use allback_protocol::task::Label;
 use allback_protocol::{AccountId, BankId, JobId, ScopeId};
 use serde::{Deserialize, Serialize};
@@ -142,6 +143,18 @@ impl JobParts {
         result
     }
 
+    /// A job's claim on slots. A bank knows it before it has any of the job's tasks.
+    pub fn stake(&self, job: JobId) -> Stake {
+        self.rosters.stake(job)
+    }
+
+    /// This does not stir the job.
+    pub(super) fn set_stake(&mut self, job: JobId, stake: Stake) {
+        let queues = self.by_job.get(&job).into_iter().flat_map(|part| &part.queues);
+        let queues = queues.filter(|(_, tasks)| tasks.len() > 0).map(|(&queue, _)| queue);
+        self.rosters.set_stake(job, stake, queues);
+    }
+
     /// The parts that have something, in the order of their jobs.
     pub fn with(&self, list: Has) -> impl Iterator<Item = (JobId, &JobPart)> + Clone {
         let listed = self.lists.range((list, JobId::new(BankId::FIRST, 0))..);
@@ -218,6 +231,7 @@ impl JobParts {
             + self.members.len()
             + self.spilled.len()
             + self.still.len()
+            + self.rosters.remembered()
             + self.scrap.bytes()
     }
 

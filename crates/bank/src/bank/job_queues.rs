@@ -155,6 +155,10 @@ impl<T: Serialize> JobQueues<T> {
         })
     }
 
+    pub fn has(&self, job: JobId) -> bool {
+        self.queues.contains_key(&Some(job))
+    }
+
     pub fn jobs(&self) -> impl Iterator<Item = JobId> {
         self.queues.keys().flatten().copied()
     }

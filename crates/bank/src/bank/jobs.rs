@@ -13,11 +13,12 @@ use allback_protocol::limits::{
 };
 use allback_protocol::mark::Mark;
 use allback_protocol::nesting::Extent;
+use allback_protocol::settings::JobSettings;
 use allback_protocol::status::{EventKind, JobStatus, SharedTally, Verdict};
 use allback_protocol::suspension::records;
 use allback_protocol::tables::Likeness;
 use allback_protocol::task::{Counters, Kind, Output, Tally};
-use allback_protocol::{JobId, TableId};
+use allback_protocol::{BankId, JobId, TableId};
 use serde::{Deserialize, Serialize};
 
 use super::homes::deleted::{Deleted, Forgotten};
@@ -95,6 +96,11 @@ pub(crate) struct Job {
     /// For how long its client may be away, if it is to end with that.
     #[serde(default)]
     patience_ms: Option<u64>,
+    #[serde(default)]
+    pub settings: JobSettings,
+    /// The other banks that know those, and must be told of its end.
+    #[serde(default)]
+    pub(super) informed: BTreeSet<BankId>,
 }
 
 /// The parts of a job that may be too large for one message.
@@ -192,6 +198,7 @@ impl Job {
             slot_us,
             ref counters,
             shared,
+            ref settings,
             // These have pages of their own, or follow from the rest.
             outputs: _,
             offers: _,
@@ -204,6 +211,7 @@ impl Job {
             earlier_ms: _,
             // Its client has been told that it was suspended, and will not wait where it is resumed.
             patience_ms: _,
+            informed: _,
         } = self;
         let &FirstTask {
             ref type_name,
@@ -222,6 +230,7 @@ impl Job {
             first_task: records::FirstTask { type_name, kind, payload, likeness, call },
             keeps_lemmas,
             parks,
+            settings: settings.clone(),
             submitted_unix_ms: unix_ms.0,
             age_ms: self.age_ms(now_ms),
             marks,
@@ -277,6 +286,7 @@ impl Job {
         JobStatus {
             id,
             name: self.name.clone(),
+            settings: self.settings.clone(),
             verdict: self.verdict().cloned(),
             submitted_unix_ms,
             elapsed_ms: ended.unwrap_or(unix_ms).saturating_sub(submitted_unix_ms),
@@ -295,11 +305,12 @@ impl Job {
     pub fn status_bytes(&self) -> usize {
         let reason = self.verdict().and_then(Verdict::reason).unwrap_or_default();
         let bounds = self.offers.bounds().map(|bound| 16 + bound.name.len()).sum::<usize>();
-        self.name.len() + reason.len() + self.counters.bytes() + bounds
+        self.name.len() + self.settings.owner.len() + reason.len() + self.counters.bytes() + bounds
     }
 
     fn bytes(&self) -> usize {
-        let names = 2 * self.name.len() + self.first_task.type_name.len();
+        let names =
+            2 * self.name.len() + self.settings.owner.len() + self.first_task.type_name.len();
         let task = self.first_task.payload.len() + 8 * self.first_task.tables.len();
         JOB_BYTES + names + task + self.grown_bytes()
     }
@@ -355,6 +366,11 @@ impl Job {
 impl Jobs {
     pub fn get(&self, id: JobId) -> Option<&Job> {
         self.by_id.get(&id)
+    }
+
+    /// A job that has no verdict. Its owner must stay as it is.
+    pub(super) fn running_mut(&mut self, id: JobId) -> Option<&mut Job> {
+        self.by_id.get_mut(&id).filter(|job| job.verdict().is_none())
     }
 
     pub fn contains(&self, id: JobId) -> bool {
@@ -476,7 +492,14 @@ impl Jobs {
     }
 
     /// Adds a job that was [admitted](Jobs::admit).
-    pub(super) fn open(&mut self, id: JobId, name: String, first_task: FirstTask, unix_ms: u64) {
+    pub(super) fn open(
+        &mut self,
+        id: JobId,
+        name: String,
+        first_task: FirstTask,
+        settings: JobSettings,
+        unix_ms: u64,
+    ) {
         self.by_name.insert(name.clone(), id);
         let (tally, counters, outputs, offers, shared, results_bytes, tables) = Default::default();
         let phase = Phase::Running;
@@ -499,6 +522,8 @@ impl Jobs {
             resumed: None,
             earlier_ms: 0,
             patience_ms: None,
+            settings,
+            informed: BTreeSet::new(),
         };
         self.bytes += job.bytes();
         self.running += 1;
@@ -722,7 +747,7 @@ mod tests {
 
     fn one_job() -> (Jobs, JobId) {
         let (mut jobs, id) = (Jobs::default(), JobId::new(BankId::FIRST, 0));
-        jobs.open(id, "job".into(), first_task(1), 0);
+        jobs.open(id, "job".into(), first_task(1), JobSettings::default(), 0);
         (jobs, id)
     }
 
@@ -758,7 +783,7 @@ mod tests {
     fn a_call_that_is_tried_again_does_not_start_its_deleted_job_anew() {
         let (mut jobs, id) = (Jobs::default(), JobId::new(BankId::FIRST, 0));
         let task = |call| FirstTask { call: Some(call), ..first_task(1) };
-        jobs.open(id, "job".into(), task(7), 0);
+        jobs.open(id, "job".into(), task(7), JobSettings::default(), 0);
         jobs.close(id, 0).unwrap();
         assert!(jobs.delete(id).is_ok());
         let admit = |call| jobs.admit("job", &task(call), &Rules::default());

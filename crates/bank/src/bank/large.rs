@@ -37,7 +37,8 @@ impl Bank {
             let suits = |it: &&Identity| {
                 it.prospect(task) == Some(Prospect::AtOnce) && risk(it) <= risk(holder)
             };
-            roomy.iter().any(suits) || self.vacancy().is_some_and(|it| self.may_take(task, it))
+            task.sticks_to().is_none() && roomy.iter().any(suits)
+                || self.vacancy().is_some_and(|it| self.may_take(task, it))
         };
         (self.identities.full())
             .filter(|(_, it)| it.tasks.large().any(|task| has_room(task, it)))
@@ -67,7 +68,7 @@ impl Bank {
         let history = task.history.as_ref();
         let is_free = history.is_none_or(|it| it.tries.sites().is_empty() && !it.took_a_vacancy);
         let is_plain = is_free && !needs.is_suspect && needs.reserved_mib == 0;
-        is_plain && !task.born.away && self.fits(task.class(), vacancy)
+        is_plain && !task.born.away && !task.is_sticky() && self.fits(task.class(), vacancy)
     }
 
     fn fits(&self, class: Class, Vacancy { bank, slots }: Vacancy) -> bool {

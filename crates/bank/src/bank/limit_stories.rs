@@ -101,6 +101,8 @@ fn submission(name: usize) -> Request {
         call: None,
         earliest: Vec::new(),
         extra_slots: 0,
+        sticky: None,
+        options: Default::default(),
     }
 }
 

@@ -64,7 +64,7 @@ mod tests {
         let mut job = bank.ledger.open();
         let [then, member] = [bank.ledger.split(&mut job), job]
             .map(|job| Task { mark, ..Task::first(job, Kind(0), Vec::new(), &[], born) });
-        let after = Place::After(Members { count: 1, marks: mark });
+        let after = Place::After(Members { marks: mark, ..Members::new(1) });
         bank.place_children([(after, then), (place, member)], &mut Default::default());
         bank
     }

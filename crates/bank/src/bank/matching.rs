@@ -132,7 +132,8 @@ impl Bank {
         if let Some(next) = next.filter(|_| !self.cancelled.covers(&task.label())) {
             return self.go_on(next, task);
         }
-        if self.queues.hands_out(task.class()) || self.cancelled.covers(&task.label()) {
+        let has_place = self.queues.hands_out(task.class()) || task.sticks_to().is_some();
+        if has_place || self.cancelled.covers(&task.label()) {
             return self.place_here(Place::Anywhere, task);
         }
         task.since = self.events.now();
@@ -152,7 +153,10 @@ impl Bank {
         let unsorted = self.queues.unsorted().jobs(&self.parts);
         let jobs = unsorted.filter(move |&(job, _)| only.is_none_or(|it| it == job));
         let examples = jobs.filter_map(|(job, tasks)| Some((job, tasks.example(Task::class)?, 1)));
-        by_job.chain(examples).take(MAX_LISTED).map(|(job, class, tasks)| {
+        let sticky = self.queues.sticky.unseated(&self.parts).filter(move |&(job, class, _)| {
+            only.is_none_or(|it| it == job) && !self.queues.can_run(class) && is_unknown(class)
+        });
+        by_job.chain(examples).chain(sticky).take(MAX_LISTED).map(|(job, class, tasks)| {
             let unmatched = self.describe_unmatched(job, class.kind, tasks);
             let need = match (class.size, self.queues.name_of(class.kind, &self.directory)) {
                 (Some(size), Some(name)) => Need::LargerWorker { name: name.into(), tasks, size },

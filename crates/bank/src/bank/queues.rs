@@ -22,6 +22,7 @@ use super::identities::{Identities, Identity};
 use super::job_part::JobParts;
 use super::ready_queue::ReadyQueue;
 use super::set_aside::SetAside;
+use super::sticky::Sticky;
 use super::task::Task;
 use super::windows::Windows;
 use crate::command::Vacancy;
@@ -85,6 +86,8 @@ pub(crate) struct Queues {
     /// With the time at which it lapses.
     #[serde(default)]
     pub(super) vacancy: Option<(Vacancy, u64)>,
+    #[serde(default)]
+    pub(super) sticky: Sticky,
 }
 
 impl Queues {
@@ -198,21 +201,21 @@ impl Queues {
 
     /// All but those that are set aside.
     pub(super) fn waiting(&self) -> impl Iterator<Item = ReadyQueue> {
-        self.in_place().chain(self.displaced.iter().copied())
+        self.in_place().chain(self.displaced.iter().copied()).chain(self.sticky.all())
     }
 
     /// All but those that are displaced.
     pub(super) fn staying(&self) -> impl Iterator<Item = ReadyQueue> {
-        self.in_place().chain(self.set_aside.iter())
+        self.in_place().chain(self.set_aside.iter()).chain(self.sticky.staying())
     }
 
-    /// Those that are neither.
+    /// Those that are neither, and not sticky.
     pub(super) fn in_place(&self) -> impl Iterator<Item = ReadyQueue> {
         self.by_class().map(|(_, tasks)| tasks).chain([self.common, self.unsorted])
     }
 
     /// The queues that small tasks are handed out from, each with its kind unless it is the common one.
-    pub(super) fn small(&self) -> impl Iterator<Item = (Option<Kind>, ReadyQueue)> {
+    pub fn small(&self) -> impl Iterator<Item = (Option<Kind>, ReadyQueue)> {
         let by_kind = self.by_kind.iter().map(|(&kind, &tasks)| (Some(kind), tasks));
         by_kind.chain([(None, self.common)])
     }
@@ -316,6 +319,7 @@ impl Queues {
         if !std::mem::take(&mut self.is_stale) {
             return;
         }
+        self.sticky.reconsider();
         let is_less_common = self.count_types(identities, directory);
         let is_larger = self.count_sizes(identities, directory);
         if (self.count_kinds_anywhere(directory) || is_larger) && !self.unsorted.is_empty(parts) {
@@ -333,12 +337,17 @@ impl Queues {
         }
     }
 
+    /// Whether tasks wait here that only this worker may have.
+    pub fn wait_for(&self, worker: WorkerId) -> bool {
+        self.sticky.wait_for(worker)
+    }
+
     pub fn has_displaced(&self) -> bool {
         !self.displaced.is_empty()
     }
 
     pub(super) fn is_displaced(&self, queue: ReadyQueue) -> bool {
-        self.displaced.contains(&queue)
+        self.displaced.contains(&queue) || self.sticky.is_moving(queue)
     }
 
     pub(super) fn pop_displaced(

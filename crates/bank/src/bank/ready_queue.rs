@@ -5,9 +5,9 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound::{Excluded, Unbounded};
 
 use allback_protocol::JobId;
+use allback_protocol::settings::Stake;
 use allback_protocol::task::Label;
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,7 @@ use super::job_part::JobParts;
 use super::levels::{End, Level};
 use super::task::Task;
 use super::task_queue::TaskQueue;
+use super::turns::Turns;
 use super::windows::Windows;
 
 /// Names a queue. All of its tasks can thus be given another purpose in one step, however many jobs they are of.
@@ -30,13 +31,18 @@ pub(super) struct Rosters {
     by_queue: BTreeMap<ReadyQueue, Roster>,
     /// How many queues there have been.
     made: u64,
+    /// How often a job has entered the turns of any.
+    #[serde(default)]
+    entered: u64,
+    /// Those that are not the default.
+    #[serde(default)]
+    stakes: BTreeMap<JobId, Stake>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Roster {
     jobs: BTreeSet<JobId>,
-    /// The job that was served last.
-    turn: Option<JobId>,
+    turns: Turns,
     tasks: usize,
 }
 
@@ -48,15 +54,44 @@ impl Rosters {
             Entry::Occupied(roster) => roster,
             vacant => vacant.insert_entry(Roster::default()),
         };
-        let Roster { jobs, tasks, .. } = roster.get_mut();
+        let Roster { jobs, turns, tasks } = roster.get_mut();
+        let stake = || self.stakes.get(&job).copied().unwrap_or_default();
         *tasks = *tasks + now - before;
         if *tasks == 0 {
             roster.remove();
         } else if before == 0 {
             jobs.insert(job);
+            self.entered += 1;
+            turns.enter(job, stake(), self.entered);
         } else if now == 0 {
             jobs.remove(&job);
+            turns.leave(job, stake());
         }
+    }
+
+    pub fn stake(&self, job: JobId) -> Stake {
+        self.stakes.get(&job).copied().unwrap_or_default()
+    }
+
+    /// Sets the stake of a job that has tasks in these `queues`.
+    pub fn set_stake(
+        &mut self,
+        job: JobId,
+        stake: Stake,
+        queues: impl Iterator<Item = ReadyQueue>,
+    ) {
+        let old = self.stakes.remove(&job).unwrap_or_default();
+        self.stakes.extend((stake != Stake::default()).then_some((job, stake)));
+        for queue in queues.take_while(|_| old != stake) {
+            let Some(Roster { turns, .. }) = self.by_queue.get_mut(&queue) else { continue };
+            turns.leave(job, old);
+            self.entered += 1;
+            turns.enter(job, stake, self.entered);
+        }
+    }
+
+    pub fn remembered(&self) -> usize {
+        self.stakes.len()
     }
 }
 
@@ -91,6 +126,11 @@ impl ReadyQueue {
         jobs.filter_map(move |&job| Some((job, self.of(parts, job)?)))
     }
 
+    /// The jobs of each owner that may have a turn.
+    pub fn by_owner(self, parts: &JobParts) -> impl Iterator<Item = impl Iterator<Item = JobId>> {
+        self.roster(parts).into_iter().flat_map(|roster| roster.turns.by_owner())
+    }
+
     /// Whether a task with this label is in memory.
     pub(super) fn has(self, parts: &JobParts, label: &Label) -> bool {
         self.of(parts, label.job).is_some_and(|tasks| tasks.levels().has(level(label)))
@@ -107,8 +147,9 @@ impl ReadyQueue {
         });
     }
 
+    /// Takes any job's next task, even if that may not run now.
     pub(super) fn pop_next(self, parts: &mut JobParts) -> Option<Task> {
-        self.pop_in_turn(parts, End::Next, |_| true)
+        self.pop_in_turn(parts, |parts, job| self.pop(parts, job, End::Next))
     }
 
     pub(super) fn pop_next_of(self, parts: &mut JobParts, job: JobId) -> Option<Task> {
@@ -118,34 +159,42 @@ impl ReadyQueue {
 
     /// Takes the task that a worker should have next.
     pub(super) fn pop_ready(self, parts: &mut JobParts, windows: &Windows) -> Option<Task> {
-        self.pop_in_turn(parts, End::Next, |job| !windows.is_shut(job))
+        self.pop_in_turn(parts, |parts, job| self.pop_ready_of(parts, windows, job))
+    }
+
+    /// The same for one job, out of turn.
+    pub(super) fn pop_ready_of(
+        self,
+        parts: &mut JobParts,
+        windows: &Windows,
+        job: JobId,
+    ) -> Option<Task> {
+        (!windows.is_shut(job)).then(|| self.pop(parts, job, End::Next))?
     }
 
     /// Takes the task that another bank should have next.
     pub(super) fn pop_spare(self, parts: &mut JobParts, windows: &Windows) -> Option<Task> {
-        self.pop_in_turn(parts, End::Spare, |job| !windows.is_shut(job))
+        self.pop_in_turn(parts, |parts, job| {
+            (!windows.is_shut(job)).then(|| self.pop(parts, job, End::Spare))?
+        })
     }
 
     /// Undoes [`ReadyQueue::pop_ready`], so that the task's job has the next turn again.
     pub(super) fn put_back(self, parts: &mut JobParts, task: Task) {
-        let job = task.job();
+        let (job, stake) = (task.job(), parts.stake(task.job()));
         self.push(parts, task);
         let roster = parts.rosters.by_queue.get_mut(&self).expect("it has just got a task");
-        roster.turn = roster.jobs.range(..job).next_back().copied();
-    }
-
-    /// Gives the turn to a job that depends on a new worker's `serial`. Workers that each last for only one task would
-    /// otherwise all get the same job first. Multiples of the golden ratio spread evenly, whatever serials are skipped.
-    pub(super) fn deal_anew(self, parts: &mut JobParts, serial: u64) {
-        let Some(Roster { jobs, turn, .. }) = parts.rosters.by_queue.get_mut(&self) else { return };
-        let fraction = serial.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-        *turn = jobs.iter().nth(((fraction * jobs.len() as u64) >> 32) as usize).copied();
+        roster.turns.put_first(job, stake.owner);
     }
 
     /// See [`TaskQueue::pop_to_move`]. One job moves at a time, or each would have a blob in memory.
     pub(super) fn pop_to_move(self, parts: &mut JobParts, budget: &mut Budget) -> Option<Task> {
-        let job = *self.roster(parts)?.jobs.last()?;
+        let job = self.next_to_move(parts)?;
         parts.change_queue(job, self, |tasks, members| tasks.pop_to_move(budget, members))
+    }
+
+    pub(super) fn next_to_move(self, parts: &JobParts) -> Option<JobId> {
+        self.roster(parts)?.jobs.last().copied()
     }
 
     /// Takes a task with this label, unless an earlier run of it may have left something behind.
@@ -166,18 +215,24 @@ impl ReadyQueue {
         parts.change_queue(job, self, |tasks, members| tasks.pop(end, members))
     }
 
+    /// Gives each job its turn, until `pop` finds a task.
     fn pop_in_turn(
         self,
         parts: &mut JobParts,
-        end: End,
-        may_go: impl Fn(JobId) -> bool,
+        pop: impl Fn(&mut JobParts, JobId) -> Option<Task>,
     ) -> Option<Task> {
-        (0..self.roster(parts)?.jobs.len()).find_map(|_| {
-            let Roster { jobs, turn, .. } = parts.rosters.by_queue.get_mut(&self)?;
-            let later = turn.and_then(|turn| jobs.range((Excluded(turn), Unbounded)).next());
-            *turn = later.or(jobs.first()).copied();
-            let job = turn.filter(|&job| may_go(job))?;
-            self.pop(parts, job, end)
+        if let Some(job) = self.roster(parts)?.turns.only() {
+            return pop(parts, job);
+        }
+        let serve = |parts: &mut JobParts, job| {
+            let stake = parts.stake(job);
+            parts.rosters.by_queue.get_mut(&self)?.turns.serve(job, stake);
+            pop(parts, job)
+        };
+        let first = self.roster(parts)?.turns.iter().next()?;
+        serve(parts, first).or_else(|| {
+            let others = self.roster(parts)?.turns.iter().filter(|&job| job != first);
+            Vec::from_iter(others).into_iter().find_map(|job| serve(parts, job))
         })
     }
 }

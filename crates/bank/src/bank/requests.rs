@@ -6,8 +6,9 @@ use allback_protocol::credential::Role;
 use allback_protocol::limits::{Limit, MAX_KEPT_TABLES, PAGE_BYTES};
 use allback_protocol::names::{Matter, Name};
 use allback_protocol::nesting::Extent;
+use allback_protocol::settings::{JobOptions, JobSettings};
 use allback_protocol::status::Verdict;
-use allback_protocol::task::Place;
+use allback_protocol::task::{Place, StickyKey};
 use allback_protocol::{BankId, JobId, TableId, WorkerId, codec};
 
 use super::homes::changes::Subject;
@@ -17,7 +18,7 @@ use super::jobs::FirstTask;
 use super::pins::Pin;
 use super::remote_call::Purpose;
 use super::task::Task;
-use super::{Bank, Effect, homes, resume};
+use super::{Bank, Effect, homes, resume, settings};
 
 impl Bank {
     pub(super) fn serve(&mut self, worker: WorkerId, role: Role, requests: Vec<Request>) {
@@ -134,6 +135,8 @@ impl Bank {
                 earliest,
                 extra_slots,
                 patience_ms,
+                sticky,
+                options,
             } => {
                 let tables = tables.to_vec();
                 let task = FirstTask {
@@ -153,7 +156,7 @@ impl Bank {
                     return Err(Refusal::PerhapsDeleted);
                 }
                 let is_new = self.jobs.named(&name).is_none();
-                let reply = self.submit(client, name, task, shares)?;
+                let reply = self.submit(client, name, task, sticky, &options, shares)?;
                 if let (&Reply::Job(job), Some(ms)) = (&reply, patience_ms.filter(|_| is_new)) {
                     self.jobs.set_patience(job, ms);
                 }
@@ -161,6 +164,7 @@ impl Bank {
             }
             Request::Cancel(job)
             | Request::Retry(job)
+            | Request::Update(job, _)
             | Request::SetProgram { job, .. }
             | Request::KeepOutput { job, .. }
                 if !self.jobs.contains(job) =>
@@ -171,12 +175,14 @@ impl Bank {
                 self.end_early(job, Verdict::Cancelled);
                 Reply::Ok
             }
-            Request::Retry(job) | Request::SetProgram { job, .. }
+            Request::Retry(job) | Request::Update(job, _) | Request::SetProgram { job, .. }
                 if self.jobs.get(job).is_some_and(|it| it.is_suspended()) =>
             {
                 return Err(Refusal::Suspended);
             }
-            Request::Retry(job) | Request::SetProgram { job, is_of_load: false, .. }
+            Request::Retry(job)
+            | Request::Update(job, _)
+            | Request::SetProgram { job, is_of_load: false, .. }
                 if self.loads.unfinished().any(|it| it == job) =>
             {
                 return Err(Refusal::Resuming);
@@ -202,6 +208,7 @@ impl Bank {
                 let (share, extent) = self.jobs.programs().split(job, &mut self.ledger)?;
                 return Ok(with(share, extent));
             }
+            Request::Update(job, options) => settings::update(self, job, &options)?,
             Request::Delete(job) => self.delete(job)?,
             Request::Resume(order) => Reply::Resumption(resume::serve(self, order, shares)?),
             Request::Suspend(job, order) => super::suspend::obey(self, job, order)?,
@@ -265,11 +272,15 @@ impl Bank {
         client: WorkerId,
         name: String,
         first_task: FirstTask,
+        sticky: Option<StickyKey>,
+        options: &JobOptions,
         shares: &mut Vec<Share>,
     ) -> Result<Reply, Refusal> {
         if let Some(id) = self.jobs.admit(&name, &first_task, &self.rules)? {
-            return Ok(Reply::Job(id));
+            let is_own = self.jobs.get(id).is_none_or(|it| options.fit_owner(&it.settings.owner));
+            return if is_own { Ok(Reply::Job(id)) } else { Err(Refusal::NameTaken) };
         }
+        let settings = JobSettings::new(options, self.events.unix_ms)?;
         // A modest job is never failed for its lemmas, so those that are kept could grow without end.
         if first_task.keeps_lemmas && self.lemmas.is_full(&self.rules) {
             return Err(Refusal::OverLimit(Limit::Lemmas));
@@ -277,11 +288,12 @@ impl Bank {
         let tables = std::mem::take(shares);
         let task =
             Task::first(self.ledger.open(), first_task.kind, tables, &first_task.payload, client)
-                .with_extra_slots(first_task.extra_slots.unwrap_or(0));
+                .with_wishes(first_task.extra_slots.unwrap_or(0), sticky);
         let task = Task { mark: first_task.mark(), ..task };
         let id = task.job();
         self.names.add(self.id, Name::Job(name.clone()));
-        self.jobs.open(id, name, first_task, self.events.unix_ms);
+        self.jobs.open(id, name, first_task, settings, self.events.unix_ms);
+        settings::adopt(self, id);
         self.jobs.start_clock(id, self.clock.now_ms(), 0);
         self.totals.tasks_logged += 1;
         self.place_here(Place::Anywhere, task);

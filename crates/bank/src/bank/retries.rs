@@ -26,6 +26,10 @@ const SPARE_ROOM: u32 = 256;
 const NOT_NAMED_AGAIN: &str = "\n  It was not replaced, since its last runs did not get to a call of `on_failure`. \
     A task that a checkpoint names must make that call itself.";
 
+/// A sticky task is tried again on its own worker after so many errors. Any more, and it goes to others like any
+/// task, since only that can tell a bad task from a sick worker.
+const STICKY_ERRORS: u32 = 2;
+
 /// What is next for a task that has failed, once it is out of the queue or channel that it is in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Next {
@@ -68,7 +72,15 @@ impl Bank {
         }
         let (sort, job, now_ms) = (task.sort(), task.job(), self.clock.now_ms());
         let (repute, line) = (self.standings.repute(site, sort), first_line(&error));
+        let sticks = task.sticks_to().is_some() && cost == Cost::Run;
         let history = task.history.get_or_insert_default();
+        if sticks && blame == Blame::Task && history.errors < STICKY_ERRORS {
+            // These weigh nothing, or one sick worker could get a task given up.
+            (history.errors, history.error) = (history.errors + 1, line);
+            let until_ms = history.tries.next_at(history.errors, false, now_ms);
+            self.count_requeued(&mut task);
+            return self.queues.set_aside.pause(&mut self.parts, task, until_ms);
+        }
         match blame {
             Blame::Nobody | Blame::Final | Blame::Leftovers => {}
             Blame::Slowness => self.standings.note_late(site, sort, job, now_ms),

@@ -96,19 +96,21 @@ impl Identity {
 }
 
 impl Identities {
-    pub(super) fn review_standings(&mut self, standings: &mut Standings, now_ms: u64) {
+    /// Says whether any may have changed.
+    pub(super) fn review_standings(&mut self, standings: &mut Standings, now_ms: u64) -> bool {
         let takers = |sort: Sort| {
             let open = self.live.values().filter(|it| it.demand.want > 0);
             let able = open.filter(|it| it.profile.types.contains(sort.kind));
             able.filter_map(|it| it.standing.site).collect()
         };
         if !standings.review(takers, now_ms) {
-            return;
+            return false;
         }
         for Identity { standing, .. } in self.live.values_mut() {
             standing.rations = standing.site.map_or(Vec::new(), |it| standings.rations(it));
             standing.passed_over_ms.take_if(|_| standing.rations.is_empty());
         }
+        true
     }
 
     /// Fills the doubted workers up to `limit`, with what the others have left and they may have.

@@ -39,6 +39,9 @@ impl Bank {
         // The time since the last entry goes with its leader, and a job of long tasks would pass for new.
         let young = self.jobs.least_age_ms(now_ms).filter(|&age_ms| age_ms < 2 * SPANS_MS.1);
         let tick = young.map(|age_ms| (age_ms / 64).max(250));
-        ends.map(|at| at.saturating_sub(now_ms)).chain(tick).min()
+        ends.map(|at| at.saturating_sub(now_ms))
+            .chain(tick)
+            .chain(super::settings::wakes_in_ms(self))
+            .min()
     }
 }

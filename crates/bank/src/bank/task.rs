@@ -11,10 +11,11 @@ use allback_protocol::size::{Class, Needs};
 use allback_protocol::standing::Sort;
 use allback_protocol::status::Suspect;
 use allback_protocol::suspension::records;
-use allback_protocol::task::{Delivery, Family, Kind, Label, Place, Spawn};
+use allback_protocol::task::{Delivery, Family, Kind, Label, Place, Spawn, StickyKey, Tie};
 use allback_protocol::wait::Need;
 use allback_protocol::{BankId, JobId, ScopeId, TaskId, WorkerId};
 use allback_sched::retry::Tries;
+use allback_sched::tuning::FREE_TRIES;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -136,6 +137,9 @@ pub(crate) struct History {
     /// The nonce of the last worker that was fenced while it held it, and its id there.
     #[serde(default)]
     pub last_fence: Option<(u64, TaskId)>,
+    /// Its key, if it is [sticky](super::sticky). Few are, so this is kept here.
+    #[serde(default)]
+    pub sticky: Option<StickyKey>,
 }
 
 /// A task, and where it would like to run.
@@ -225,6 +229,18 @@ impl<J> Task<J> {
         self.history.is_some() && self.needs().is_large()
     }
 
+    pub fn is_sticky(&self) -> bool {
+        self.history.as_ref().is_some_and(|history| history.sticky.is_some())
+    }
+
+    /// The key at whose worker it must run. A task that has been sent away, or stopped for its memory, or may have
+    /// crashed a worker is let go, since it might never finish there. So is one whose tries are aimed, since an error
+    /// counts only where its try was meant to be, and it would be tried there for ever.
+    pub fn sticks_to(&self) -> Option<StickyKey> {
+        let history = self.history.as_ref().filter(|it| !it.tries.are_aimed())?;
+        history.sticky.filter(|_| !self.born.away && history.needs.stops == 0 && !self.is_suspect())
+    }
+
     pub fn class(&self) -> Class {
         Class { size: self.is_large().then(|| self.needs().least), ..self.kind.into() }
     }
@@ -259,8 +275,9 @@ impl<J> Task<J> {
 }
 
 impl History {
-    fn of_slots(extra_slots: u16) -> History {
-        let mut history = History { began_with_slots: true, ..History::default() };
+    fn of_wishes(extra_slots: u16, sticky: Option<StickyKey>) -> History {
+        let mut history =
+            History { began_with_slots: sticky.is_none(), sticky, ..History::default() };
         history.needs.least.extra_slots = extra_slots;
         history
     }
@@ -277,6 +294,7 @@ impl History {
             replacement,
             ref error,
             flushed_as,
+            sticky,
             // These are of its tries on this cluster's machines.
             errors: _,
             fences: _,
@@ -303,6 +321,7 @@ impl History {
             flushed_as,
             spent_names,
             spent_by_content,
+            sticky,
         }
     }
 }
@@ -335,12 +354,13 @@ impl Task {
             payload: spawn.payload.into(),
             history: None,
         }
-        .with_extra_slots(extra_slots)
+        .with_wishes(extra_slots, spawn.place.sticky())
     }
 
-    pub fn with_extra_slots(mut self, extra_slots: u16) -> Task {
-        if extra_slots > 0 {
-            self.history = Some(History::of_slots(extra_slots).into());
+    #[inline]
+    pub fn with_wishes(mut self, extra_slots: u16, sticky: Option<StickyKey>) -> Task {
+        if extra_slots > 0 || sticky.is_some() {
+            self.history = Some(History::of_wishes(extra_slots, sticky).into());
         }
         self
     }
@@ -349,7 +369,7 @@ impl Task {
     pub fn is_untried(&self) -> bool {
         self.history
             .as_deref()
-            .is_none_or(|it| *it == History::of_slots(it.needs.least.extra_slots))
+            .is_none_or(|it| *it == History::of_wishes(it.needs.least.extra_slots, None))
     }
 
     /// The first task of a job.
@@ -441,8 +461,12 @@ impl Task {
         Delivery {
             label: Label { kind, ..self.label() },
             mark: self.mark,
-            keyed: self.keyed,
-            is_reader: self.is_reader && self.keyed,
+            tie: match (self.keyed, self.is_reader) {
+                _ if self.sticks_to().is_some() => Tie::Sticky,
+                (true, true) => Tie::Reader,
+                (true, false) => Tie::Key,
+                (false, _) => Tie::None,
+            },
             moved: self.born.worker() != to,
             needs: self.is_large().then(|| self.needs()),
             is_given_up: self
@@ -454,6 +478,10 @@ impl Task {
                 .as_ref()
                 .filter(|_| self.flushes() > 0)
                 .map(|it| it.flushed_as),
+            keeps_failing: self
+                .history
+                .as_ref()
+                .is_some_and(|it| it.errors.saturating_add(it.hindered.0) >= FREE_TRIES),
             hindered: self.hindered().try_into().unwrap_or(u8::MAX),
             claim,
             tables: self.tables[self.is_scoped.into()..].iter().map(Share::account).collect(),

@@ -62,6 +62,8 @@ fn submit(bank: &mut Bank, name: &str) -> JobId {
         call: None,
         earliest: Vec::new(),
         extra_slots: 0,
+        sticky: None,
+        options: Default::default(),
     };
     let Reply::Job(job) = ask(bank, request) else { panic!("it was refused") };
     job

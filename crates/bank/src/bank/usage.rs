@@ -51,6 +51,8 @@ impl Bank {
             names: _,
             epochs: _,
             unfinished: _,
+            heavy: _,
+            settings: _,
             // All but a few megabytes of these are in files.
             goals: _,
             lemmas: _,

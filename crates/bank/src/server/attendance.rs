@@ -1,18 +1,19 @@
 //! What the leader keeps for each identity: how long it has been silent, and what it has been sent.
 
 use std::collections::BTreeMap;
-use std::collections::BTreeSet;
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use allback_protocol::link::{LinkId, Time};
 use allback_protocol::message::{FromBank, Idleness};
 use allback_protocol::pace::Pace;
+use allback_protocol::reserve::Keep;
 use allback_protocol::standing::Sort;
 use allback_protocol::tables::{Condition, FromCatalog, Usage};
 use allback_protocol::window::{self, WindowNews};
-use allback_protocol::{AccountId, TaskId, WorkerId};
+use allback_protocol::{TaskId, WorkerId};
 
+use super::briefings::Briefed;
 use super::cancellations::Watcher;
 use super::links::Links;
 use super::news::Follower;
@@ -67,10 +68,12 @@ pub(super) struct WorkerLink {
     pub unread_bytes: usize,
     pub pace: Pace,
     pub watcher: Watcher,
+    pub briefed: Briefed,
     /// What it was last told of its windows.
     pub windows: WindowNews,
     /// The sorts of task that it was last told not to start.
     pub barred: Vec<Sort>,
+    pub keeping: Keeping,
     /// The prompts of its remote calls that it has been told of.
     pub prompts: u64,
     /// What it has been told of the feeds. One that takes loans first says how far it has heard.
@@ -81,6 +84,26 @@ pub(super) struct WorkerLink {
     pub revoked: Option<usize>,
     /// The version of the directory whose guides it has been told.
     pub guides: Option<u64>,
+}
+
+/// What has been said on a link of the slots that its worker keeps for light jobs.
+#[derive(Default)]
+pub(super) struct Keeping {
+    /// A hash of the worker's types, once it has been needed.
+    pub group: Option<u64>,
+    pub order: Keep,
+    pub kept: u32,
+    /// Whether the worker has been given an order on this link.
+    pub is_told: bool,
+    /// Whether it has said that it follows one from an earlier link.
+    pub has_old_order: bool,
+}
+
+impl Keeping {
+    /// Whether light jobs wait for this worker's commits and deliveries.
+    pub fn is_in_use(&self) -> bool {
+        self.order != Keep::default()
+    }
 }
 
 impl Attendance {
@@ -128,8 +151,9 @@ impl WorkerLink {
         links: &mut Links,
         worker: WorkerId,
         identity: &Identity,
-        cancelled: &BTreeSet<AccountId>,
+        bank: &Bank,
     ) {
+        let cancelled = bank.cancelled.accounts();
         while self.deliveries < identity.sendable() && self.unread_bytes < WINDOW_BYTES {
             let (first, mut tasks, mut bytes) = (self.deliveries, Vec::new(), 0);
             while self.deliveries < identity.sendable() && bytes < FRAME_BYTES {
@@ -150,6 +174,7 @@ impl WorkerLink {
                 self.link,
                 accounts.filter(|it| cancelled.contains(it)).collect(),
             );
+            self.briefed.tell(bank, (links, self.link), tasks.iter().map(|it| it.label.job));
             self.unread_bytes += links.send(self.link, &FromBank::Deliveries { first, tasks });
         }
     }

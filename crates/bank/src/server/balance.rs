@@ -11,6 +11,7 @@ use allback_sched::tuning::{
 
 use super::ServerState;
 use super::leader::Leader;
+use crate::Bank;
 use crate::command::{Command, Vacancy};
 
 impl Leader {
@@ -34,19 +35,26 @@ impl Leader {
             .live
             .iter()
             .map(|(&worker, it)| (worker, it.usable_load(state.bank.clock.now_ms())));
-        let mut survey = Survey::new(
-            workers,
-            state.bank.queues.ready(&state.bank.parts, &state.bank.windows) as u64,
-            self.loads(now),
-        );
+        // The tasks that wait for kept slots can fill no queue, here or at another bank.
+        let Bank { heavy, queues, parts, windows, .. } = &state.bank;
+        let light = |queue| heavy.light_tasks(queue, parts, windows) as u64;
+        let (waiting, common) =
+            (queues.small().map(|it| light(it.1)).sum(), light(queues.common()));
+        let ready = queues.ready(parts, windows) as u64;
+        let mut survey = Survey::new(workers, ready.saturating_sub(waiting), self.loads(now));
         self.peers.keep_wanted(&state.bank, &mut survey.excess, now);
         self.balance.idle = survey.idle;
         survey.load.widest = state.bank.identities.most_free_slots();
         let owed = self.owe_other_banks(state, &survey, now);
-        let told = self.tell_load(survey.load, now);
+        if self.loads(now).any(|load| load.has_light_jobs) {
+            self.reserves.expect_light_jobs();
+        }
+        let has_light_jobs = self.reserves.have_had_light_jobs(now);
+        let told = self.tell_load(Load { has_light_jobs, ..survey.load }, now);
         let queued =
             state.bank.queues.common().ready(&state.bank.parts, &state.bank.windows) as u64;
-        self.ask_to_shed(state, survey.excess, (survey.lack + owed).saturating_sub(queued), now);
+        let short = (survey.lack + owed).saturating_sub(queued.saturating_sub(common));
+        self.ask_to_shed(state, survey.excess, short, now);
 
         let looked = (self.workers.len() + self.peers.len()) as u32;
         self.balance.pace.spend(LOOK_COST * looked + TELL_COST * told, SURVEY_SAVINGS, now);

@@ -38,6 +38,7 @@ pub(super) struct Leader {
     pub doubted_roll_call: Option<u64>,
     pub absence: super::absence::Absence,
     pub balance: Rebalancing,
+    pub reserves: super::reserve::Reserves,
     pub feeds: Feeds,
     pub cancellations: RecentCancellations,
     pub readers: Readers,

@@ -55,10 +55,11 @@ impl Peers {
     /// Leaves only those among the workers with tasks to spare whose tasks someone else can use.
     /// Otherwise an idle worker of another version would have them shed and take back the same tasks.
     pub fn keep_wanted(&self, bank: &Bank, excess: &mut Vec<Excess>, now: Time) {
+        let live = &bank.identities.live;
+        excess.retain(|it| live[&it.worker].load().tasks > live[&it.worker].tasks.sticky());
         if !bank.queues.is_mixed(&bank.directory) {
             return;
         }
-        let live = &bank.identities.live;
         let hungry = live.iter().filter(|(id, identity)| {
             identity.load().tasks < identity.demand.want
                 && excess.iter().all(|it| it.worker != **id)

@@ -15,6 +15,7 @@ use fastrand::Rng;
 
 use super::ServerState;
 use super::leader::Leader;
+use super::reserve::Reserves;
 use crate::Bank;
 use crate::command::Command;
 
@@ -65,7 +66,8 @@ impl Leader {
         if summaries.is_empty() {
             return;
         }
-        let mut jobs: Vec<_> = offers(&state.bank, &mut state.random).into_values().collect();
+        let offers = offers(&state.bank, &self.reserves, &mut state.random);
+        let mut jobs: Vec<_> = offers.into_values().collect();
         state.random.shuffle(&mut jobs);
         for offers in jobs.into_iter().take(JOBS_PER_LOOK) {
             for (from, pass) in mixing::grant(offers, summaries) {
@@ -80,7 +82,7 @@ impl Leader {
 }
 
 /// What could be passed on, job by job.
-fn offers(bank: &Bank, random: &mut Rng) -> BTreeMap<JobId, Vec<Offer>> {
+fn offers(bank: &Bank, reserves: &Reserves, random: &mut Rng) -> BTreeMap<JobId, Vec<Offer>> {
     let mut offers = BTreeMap::<_, Vec<Offer>>::new();
     for stock in bank
         .queues
@@ -88,6 +90,7 @@ fn offers(bank: &Bank, random: &mut Rng) -> BTreeMap<JobId, Vec<Offer>> {
         .flat_map(|queue| {
             let jobs =
                 queue.jobs(&bank.parts).filter_map(|(job, it)| Some((job, it.len(), it.best()?.0)));
+            let jobs = jobs.filter(|it| !bank.heavy.is_light(it.0) || !reserves.serves(queue));
             stocks_of_ready_queue(jobs.collect(), random)
         })
         .filter(|stock| !bank.windows.is_shut(stock.job))

@@ -10,6 +10,7 @@ mod activity;
 mod admission;
 mod attendance;
 mod balance;
+mod briefings;
 #[cfg(test)]
 mod caller_stories;
 mod cancellations;
@@ -39,6 +40,7 @@ mod queries;
 mod readers;
 mod relocation;
 mod removals;
+mod reserve;
 mod room;
 mod spread;
 mod stalls;
@@ -236,6 +238,7 @@ impl Server {
                 + leader.feeds.remembered()
                 + leader.readers.waiting.len()
                 + leader.placer.remembered()
+                + leader.reserves.remembered()
         })
     }
 

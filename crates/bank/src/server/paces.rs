@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use allback_protocol::WorkerId;
 use allback_protocol::link::Time;
-use allback_sched::tuning::{COMMIT_COST, MAX_COMMIT_INTERVAL, MAX_LAZY};
+use allback_sched::tuning::{COMMIT_COST, LIGHT_COMMIT_INTERVAL, MAX_COMMIT_INTERVAL, MAX_LAZY};
 
-use super::attendance::Attendance;
+use super::attendance::{Attendance, Keeping};
 use crate::Bank;
 use crate::bank::identities::Identity;
 
@@ -37,8 +37,10 @@ impl Paces {
         paces
     }
 
-    pub fn for_one(&self, identity: &Identity) -> Duration {
+    pub fn for_one(&self, identity: &Identity, keeping: &Keeping) -> Duration {
         let sharing = if identity.profile.is_client() { self.clients } else { self.workers };
-        (COMMIT_COST * sharing.max(1)).min(MAX_COMMIT_INTERVAL)
+        // Each step of a light job waits for a commit, and there are few such steps.
+        let most = if keeping.is_in_use() { LIGHT_COMMIT_INTERVAL } else { MAX_COMMIT_INTERVAL };
+        (COMMIT_COST * sharing.max(1)).min(most)
     }
 }

@@ -185,6 +185,11 @@ impl Proposals {
         }
     }
 
+    /// How many entries must be applied until all that has been pushed is.
+    pub fn unapplied(&self) -> u64 {
+        (self.in_flight.len() + self.gathering.len()) as u64
+    }
+
     pub fn lingers_until(&self) -> Time {
         self.linger_until
     }

@@ -48,6 +48,7 @@ impl Leader {
             stalls: Default::default(),
             hand_over: Default::default(),
             lookups: Default::default(),
+            reserves: Default::default(),
             duplicate_banks: Default::default(),
             duplicate_disks: Default::default(),
             placer: Placer::new(bank.id, config.settings.copies, random.u64(..), now),
@@ -131,12 +132,17 @@ impl Leader {
         }
         self.confirm_names(state, now);
         self.update_peers(state, now);
+        let briefings = effects.iter().filter_map(|effect| match *effect {
+            Effect::Settings(job) => Some(job),
+            _ => None,
+        });
+        self.workers.brief(state, &Vec::from_iter(briefings));
         self.update_workers(state, now);
         state.links.update_readers(state.bank.revoked());
         self.answer_queries(state, now);
         for effect in effects {
             match effect {
-                Effect::Replied(_) => {}
+                Effect::Replied(_) | Effect::Settings(_) => {}
                 Effect::Changed(change) => self.placer.handle_applied(&change, &state.bank.catalog),
                 Effect::Closed(table, record) => self.placer.handle_closed(table, record, now),
                 Effect::Bounds(job) => self.feeds.publish_bounds(&state.bank, job),
@@ -145,6 +151,8 @@ impl Leader {
             }
         }
         self.serve_placer(state, now);
+        self.reserves.handle_applied(&state.bank);
+        self.reserves.plan(state, &mut self.workers, &mut self.proposals, now);
         self.balance.is_stale = true;
         self.rebalance(state, now);
     }
@@ -177,6 +185,7 @@ impl Leader {
             self.tend_retirements(state, now);
             spread::tend(&mut self.planner, &mut self.peers, state, now);
             self.relocate_workers(state, now);
+            self.reserves.handle_tick();
             self.mix(state, now);
             self.peers.offer_strays(state, now);
             self.find_vacancy(state, now);
@@ -197,6 +206,7 @@ impl Leader {
             self.update_workers(state, now);
         }
         self.peers.dial_peers(state, now);
+        self.reserves.plan(state, &mut self.workers, &mut self.proposals, now);
         self.rebalance(state, now);
     }
 
@@ -206,6 +216,7 @@ impl Leader {
             self.proposals.poll_timeout(bank),
             self.balance.poll_timeout(),
             self.feeds.poll_timeout(),
+            self.reserves.poll_timeout(),
         ];
         dialers.chain(others).fold(self.deliveries_due, Time::min)
     }

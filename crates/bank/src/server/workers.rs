@@ -9,12 +9,13 @@ use allback_protocol::message::{FromBank, ToBank};
 use allback_protocol::pace::Pace;
 use allback_protocol::tables::{Copies, ToCatalog};
 use allback_protocol::task::Label;
-use allback_protocol::{AccountId, WorkerId};
+use allback_protocol::{AccountId, JobId, WorkerId};
 use allback_sched::tuning::DELIVERY_BURST;
 
 use super::ServerState;
 use super::attendance::Workers;
 use super::attendance::{ABSENCE, WorkerLink};
+use super::briefings::Briefed;
 use super::leader::Leader;
 use super::news::Follower;
 use super::paces::Paces;
@@ -44,8 +45,10 @@ impl Leader {
             unread_bytes: 0,
             pace: Pace::default(),
             watcher: Default::default(),
+            briefed: Briefed::begin(&state.bank, &mut state.links, link, worker),
             windows: Default::default(),
             barred: Vec::new(),
+            keeping: Default::default(),
             prompts: 0,
             follower: follows.then(Follower::default),
             stuck: 0,
@@ -107,15 +110,11 @@ impl Leader {
             }
             ToBank::Read(bytes) => {
                 line.unread_bytes = line.unread_bytes.saturating_sub(bytes as usize);
-                line.send_deliveries(
-                    &mut state.links,
-                    worker,
-                    identity,
-                    state.bank.cancelled.accounts(),
-                );
+                line.send_deliveries(&mut state.links, worker, identity, &state.bank);
             }
             ToBank::Follow(versions) => line.follower = Some(Follower::new(versions)),
             ToBank::Watch(accounts) if accounts.len() <= MAX_LISTED => {
+                line.briefed.tell(&state.bank, (&mut state.links, link), accounts.clone());
                 line.watcher.watch(accounts);
                 let cancelled =
                     line.watcher.watched(|it| self.cancellations.covers(&state.bank, it));
@@ -125,6 +124,7 @@ impl Leader {
                 self.reports.add(worker, &identity.profile.host, report, state.bank.position, now)
             }
             ToBank::Deal(to, message) => super::deals::pass_on(self, state, to, message, now),
+            ToBank::Kept(report) => self.reserves.handle_report(&mut line.keeping, report),
             ToBank::Stuck(runs) => line.stuck = runs,
             ToBank::Usage(usage) => attendance.usage = usage,
             // A client holds a table that is not saved yet only if it is that table's putter.
@@ -201,7 +201,7 @@ impl Leader {
             match (identity, &mut attendance.line) {
                 (Some(identity), Some(line)) => {
                     // Deliveries that no receipt carries are paced too, since each costs a packet and wakes a worker.
-                    let pace = paces.for_one(identity);
+                    let pace = paces.for_one(identity, &line.keeping);
                     let (pace_us, interval) = (pace.as_micros() as u32, pace / 2);
                     // This comes before any order to move, for which it needs them.
                     if let Some(cluster) = bank.cluster
@@ -226,19 +226,9 @@ impl Leader {
                     let has_receipt = line.receipts < identity.commits;
                     if line.deliveries < identity.sendable() {
                         if has_receipt {
-                            line.send_deliveries(
-                                links,
-                                worker,
-                                identity,
-                                bank.cancelled.accounts(),
-                            );
+                            line.send_deliveries(links, worker, identity, bank);
                         } else if line.pace.ready_at() <= now {
-                            line.send_deliveries(
-                                links,
-                                worker,
-                                identity,
-                                bank.cancelled.accounts(),
-                            );
+                            line.send_deliveries(links, worker, identity, bank);
                             line.pace.spend(interval, interval * DELIVERY_BURST, now);
                         } else {
                             self.deliveries_due = self.deliveries_due.min(line.pace.ready_at());
@@ -268,6 +258,22 @@ impl Leader {
 }
 
 impl Workers {
+    /// Tells those whom it concerns that the settings of these jobs have changed.
+    pub fn brief(&mut self, ServerState { bank, links, .. }: &mut ServerState, jobs: &[JobId]) {
+        for (&worker, identity) in bank.identities.live.iter().take_while(|_| !jobs.is_empty()) {
+            let Some(line) = self.0.get_mut(&worker).and_then(|it| it.line.as_mut()) else {
+                continue;
+            };
+            let mut concerned = line.watcher.watched(|it| jobs.contains(it));
+            concerned.extend(
+                jobs.iter().filter(|&&job| {
+                    line.briefed.contains(job) || identity.tasks.sizes().of(job) > 0
+                }),
+            );
+            line.briefed.tell(bank, (links, line.link), concerned);
+        }
+    }
+
     /// Has large tasks go where they can start at once.
     pub fn move_large_tasks(&self, state: &mut ServerState) {
         for worker in state.bank.crowded() {
@@ -289,7 +295,7 @@ impl Workers {
             held.sort_unstable();
             for held in held.chunks(MAX_LISTED) {
                 // Their deliveries may be waiting for the pace, and must come first.
-                line.send_deliveries(links, worker, identity, bank.cancelled.accounts());
+                line.send_deliveries(links, worker, identity, bank);
                 let labels = held.iter().map(|part| by_part[part]).collect();
                 links.send(line.link, &FromBank::Recall(labels));
             }

@@ -161,8 +161,12 @@ fn workers_table(cluster: &ClusterStatus) -> String {
 fn jobs_table(jobs: &[JobStatus]) -> String {
     let rows = jobs.iter().map(|job| {
         let (tasks, depth) = (count(job.tally.finished), count(job.tally.max_depth.into()));
+        let name = match &job.settings.owner[..] {
+            "" => job.name.clone(),
+            owner => format!("{} ({owner})", job.name),
+        };
         let (unfinished, cost) = (count(job.unfinished), format!("{:.1}", job.slot_seconds));
-        [job.name.clone(), tasks, unfinished, depth, count(job.results), cost, job::state(job)]
+        [name, tasks, unfinished, depth, count(job.results), cost, job::state(job)]
     });
     let head = ["JOB", "TASKS", "UNFINISHED", "DEPTH", "RESULTS", "SLOT-SECONDS", "STATE"];
     table([head.map(Into::into)].into_iter().chain(rows))

@@ -1,4 +1,4 @@
-//! `allback submit`, `wait`, `logs`, `retry`, `cancel` and `delete`.
+//! `allback submit`, `wait`, `logs`, `update`, `retry`, `cancel` and `delete`.
 
 use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
@@ -15,6 +15,7 @@ use indicatif::HumanCount;
 use serde_json::{Value, json};
 
 use super::parse_time;
+use super::settings::{self, SettingsArgs};
 use crate::exit::Exit;
 use crate::interrupt::with_client;
 use crate::output::{self, Output};
@@ -48,6 +49,11 @@ pub struct SubmitArgs {
     /// What to do with a task that keeps erring or crashing
     #[arg(long, value_enum, default_value = "fail")]
     on_failure: OnFailure,
+    /// Whose job it is. Slots are shared among owners first [default: the credential's name]
+    #[arg(long, env = "ALLBACK_OWNER", value_name = "NAME")]
+    owner: Option<String>,
+    #[command(flatten)]
+    settings: SettingsArgs,
     /// Send this along, for workers with --allow-programs to run: a Python file with the modules
     /// beside it, a folder of Python, or an executable prover. See docs/programs.md
     #[arg(long, value_name = "PATH")]
@@ -55,6 +61,15 @@ pub struct SubmitArgs {
     /// Start the program by these words instead, in the folder that has its files
     #[arg(last = true, requires = "program")]
     command: Vec<String>,
+}
+
+#[derive(clap::Args)]
+#[command(mut_group("settings", |group| group.required(true)))]
+pub struct UpdateArgs {
+    #[command(flatten)]
+    job: Name,
+    #[command(flatten)]
+    settings: SettingsArgs,
 }
 
 #[derive(clap::Args)]
@@ -116,8 +131,10 @@ pub fn submit(args: SubmitArgs, out: Output) -> Result<Exit> {
     with_client(args.job.client, move |client| {
         // Once the job is on its way, giving up could not tell whether it has started.
         client.home_of(&args.job.name)?;
+        let owner = args.owner.filter(|owner| !owner.is_empty());
+        let client = client.with_job_options(args.settings.options(owner));
         let client = &match args.on_failure {
-            OnFailure::Fail => client.clone(),
+            OnFailure::Fail => client,
             OnFailure::Park => client.parking_failures(),
         };
         let job = match program {
@@ -200,6 +217,15 @@ pub fn cancel(Name { name, client }: Name, out: Output) -> Result<Exit> {
         let job = find(client, &name)?;
         job.cancel()?;
         show(&job.wait()?, out)?;
+        Ok(Exit::Success)
+    })
+}
+
+pub fn update(UpdateArgs { job, settings }: UpdateArgs, out: Output) -> Result<Exit> {
+    with_client(job.client, move |client| {
+        let job = find(client, &job.name)?;
+        job.update(settings.options(None))?;
+        show(&job.status()?, out)?;
         Ok(Exit::Success)
     })
 }
@@ -291,7 +317,9 @@ pub fn to_text(job: &JobStatus) -> String {
     let bounds =
         job.bounds.iter().map(|(name, best)| [format!("  bound {name}"), best.to_string()]);
     let cost = ["  slot-seconds".into(), format!("{:.3}", job.slot_seconds)];
-    let rows = output::table(counts.chain([cost]).chain(counters).chain(bounds));
+    let rows = output::table(
+        settings::rows(&job.settings).chain(counts).chain([cost]).chain(counters).chain(bounds),
+    );
     let parked = job.parked.reasons.iter().map(|reason| format!("\nparked: {}", indented(reason)));
     let parked = String::from_iter(parked);
     format!("job {}: {}\n{rows}{parked}", one_line(&job.name), indented(state(job)))

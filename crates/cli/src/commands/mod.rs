@@ -13,6 +13,7 @@ pub mod node;
 pub mod ready;
 pub mod removal;
 pub mod restore;
+mod settings;
 pub mod slurm;
 pub mod stop;
 pub mod suspend;

@@ -11,6 +11,7 @@ use serde_json::json;
 
 use super::job::{NewProgram, find, follow, put, show};
 use super::parse_time;
+use super::settings::SettingsArgs;
 use crate::exit::Exit;
 use crate::interrupt::with_client;
 use crate::output::Output;
@@ -39,6 +40,11 @@ pub struct ResumeArgs {
     /// Give the job another name than it had
     #[arg(long)]
     name: Option<String>,
+    /// Give it another owner than it had. It also keeps its other settings, but for those named here
+    #[arg(long, value_name = "NAME")]
+    owner: Option<String>,
+    #[command(flatten)]
+    settings: SettingsArgs,
     /// Then do as `allback wait` does
     #[arg(long)]
     wait: bool,
@@ -69,6 +75,7 @@ pub fn resume(args: ResumeArgs, out: Output) -> Result<Exit> {
     let program = args.program.read()?;
     let digest = program.as_ref().map(|it| it.digest(true).into());
     with_client(args.client, move |client| {
+        let client = &client.with_job_options(args.settings.options(args.owner));
         let job = loop {
             let shipped = program.as_ref().map(|it| put(it, client)).transpose()?;
             let (name, program) = (args.name.clone(), shipped.map(|it| it.table().clone()));

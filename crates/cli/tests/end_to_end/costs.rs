@@ -65,7 +65,7 @@ fn the_metrics_have_every_running_job_and_the_last_cost_of_one_that_has_ended() 
         text.matches("\nallback_job_tasks_unfinished{").count() == 40
             && text.matches("\nallback_job_slot_seconds_total{").count() == 41
     });
-    let series = r#"allback_job_slot_seconds_total{name="ended"}"#;
+    let series = r#"allback_job_slot_seconds_total{name="ended",owner=""}"#;
     let line = text.lines().find(|line| line.starts_with(series)).unwrap();
     assert_eq!(line.rsplit_once(' ').unwrap().1.parse(), Ok(cost));
 }

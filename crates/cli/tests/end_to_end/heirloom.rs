@@ -41,6 +41,10 @@ pub enum Heirloom {
 impl Task for Heirloom {
     const NAME: &'static str = "heirloom";
 
+    fn sticky_key(&self) -> Option<u64> {
+        matches!(self, Heirloom::Repeat).then_some(7)
+    }
+
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         use Heirloom::*;
         let is_held = std::env::var_os(HOLD).is_some();

@@ -57,6 +57,8 @@ fn a_commit_with_a_long_name_or_list_gets_its_sender_fenced() {
             call: None,
             earliest: Vec::new(),
             extra_slots: 0,
+            sticky: None,
+            options: Default::default(),
         }
     };
     let long = "x".repeat(257);

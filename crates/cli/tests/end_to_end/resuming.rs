@@ -5,7 +5,7 @@ use std::path::Path;
 use std::thread::{self, sleep};
 use std::time::Duration;
 
-use allback::{Context, Task, TaskError};
+use allback::{Context, Deadline, JobOptions, JobSettings, Task, TaskError, Weight};
 use serde::{Deserialize, Serialize};
 
 use crate::estate::HOLD;
@@ -18,6 +18,11 @@ const COPIES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/suspende
 /// The tasks of one scope of a [`Field`], and the keys that go with it.
 const ROW: u64 = 1000;
 
+fn options() -> JobOptions {
+    let in_9000 = Deadline::AtUnixMs(221_845_392_000_000);
+    JobOptions::new().owner("acme").weight(Weight::new(2.5).unwrap()).deadline(in_9000)
+}
+
 /// With `ALLBACK_ADD_GOLDEN=NAME`, this adds its copy to those of earlier releases.
 #[test]
 fn a_job_with_a_record_of_every_sort_finishes_exactly_in_another_cluster() {
@@ -25,7 +30,7 @@ fn a_job_with_a_record_of_every_sort_finishes_exactly_in_another_cluster() {
     let golden = std::env::var("ALLBACK_ADD_GOLDEN").map(|name| Path::new(COPIES).join(name));
     let place = golden.unwrap_or(turn.path("copy"));
     let up = Up::with_test_tasks(&turn, &format!("--banks 2 --workers 3 --slots 8 {HOLD}=1"));
-    heirloom::begin(&up.client());
+    heirloom::begin(&up.client().with_job_options(options()));
     up.client().suspend_with_grace("heirloom", place.clone(), Duration::ZERO).unwrap();
     destroy(up);
     finish(&turn, &place);
@@ -42,7 +47,11 @@ fn the_suspended_jobs_of_every_release_finish_exactly() {
 fn finish(turn: &Turn, place: &Path) {
     let up = Up::with_test_tasks(turn, "--banks 3 --workers 3 --slots 2");
     let client = up.client();
-    heirloom::check(&client, &client.resume(place.to_owned()).unwrap());
+    let job = client.resume(place.to_owned()).unwrap();
+    let has_settings = !["format-1", "format-2", "d30d071b"].iter().any(|it| place.ends_with(it));
+    let expected = JobSettings::new(&if has_settings { options() } else { JobOptions::new() }, 0);
+    assert_eq!(Ok(job.status().unwrap().settings), expected);
+    heirloom::check(&client, &job);
     up.expect_no_tables(&client);
 }
 

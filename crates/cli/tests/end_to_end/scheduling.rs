@@ -1,6 +1,8 @@
 //! Priorities within a job, and the fair share between jobs.
 
 use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -26,6 +28,10 @@ pub enum Chore {
     Keyed(u64, Box<Chore>),
     /// Counts on which worker it ran for its key, and goes on under another. The keys are Zipf-hot.
     Hop { key: Option<u64>, left: u32 },
+    /// Opens so many scopes, one inside the other.
+    Nest(u32),
+    /// Makes a file in this folder, and holds its slot until that is deleted.
+    Hold(PathBuf),
 }
 
 impl Task for Chore {
@@ -51,6 +57,15 @@ impl Task for Chore {
             }
             Chore::Stamp { priority } => cx.emit(&(std::time::SystemTime::now(), priority))?,
             Chore::Keyed(key, chore) => cx.spawn_at(Place::Key(key), &*chore)?,
+            Chore::Nest(0) => {}
+            Chore::Nest(n) => cx.scope(&Chore::Nest(0), |cx| cx.spawn(&Chore::Nest(n - 1)))?,
+            Chore::Hold(folder) => {
+                let file = folder.join(fastrand::u64(..).to_string());
+                fs::write(&file, "")?;
+                while file.exists() && !cx.is_cancelled() {
+                    thread::sleep(Duration::from_millis(10));
+                }
+            }
             Chore::Hop { key, left } => {
                 thread::sleep(Duration::from_millis(1));
                 key.inspect(|key| cx.add(&format!("{key} {}", cx.worker()), 1));
@@ -123,6 +138,34 @@ fn a_short_job_is_not_held_up_by_an_endless_one() {
     let meanwhile = counter(&endless, "ms") - before;
     println!("the endless job got {meanwhile} ms while the short one got 16000");
     assert!((8000..32_000).contains(&meanwhile), "{meanwhile}");
+}
+
+/// The huge job's tasks end only when the test says so. Without kept slots, each of a small job's 21 tasks needs such an end.
+#[test]
+fn small_jobs_run_without_waiting_for_long_tasks_to_end() {
+    for (size, slots) in
+        [("--banks 1 --workers 4 --slots 1", 4), ("--banks 2 --workers 2 --slots 4", 8)]
+    {
+        let turn = Turn::take();
+        let up = Up::with_test_tasks(&turn, size);
+        let (client, folder) = (up.client(), turn.path("held"));
+        fs::create_dir(&folder).unwrap();
+        let held = || Vec::from_iter(fs::read_dir(&folder).unwrap().map(|it| it.unwrap().path()));
+        let tasks = Chore::Spawn(vec![(10_000, Chore::Hold(folder.clone()))]);
+        let huge = client.submit("huge", &tasks).unwrap();
+        eventually("a job that is alone has every slot", || held().len() == slots);
+
+        let mut jobs = (0..).map(|n| client.submit(&format!("{n}"), &Chore::Nest(10)).unwrap());
+        eventually("ten small jobs are done, and no long task has ended meanwhile", || {
+            held().into_iter().for_each(|file| fs::remove_file(file).unwrap());
+            jobs.by_ref().take(10).all(|job| {
+                let status = job.wait_timeout(Duration::from_secs(2)).unwrap();
+                status.verdict.is_some() && done(&job).tally.finished == 21
+            })
+        });
+        eventually("the huge job has most slots still", || held().len() >= slots / 2);
+        huge.cancel().unwrap();
+    }
 }
 
 #[test]

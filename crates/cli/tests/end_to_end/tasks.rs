@@ -76,6 +76,7 @@ fn worker_program() {
             .task::<crate::pools::Visit>()
             .task::<crate::pools::Reflush>()
             .task::<Chore>()
+            .task::<crate::sticky::Warm>()
             .task::<Talk>()
             .task::<crate::saving::Putter>()
             .task::<Reader>(),

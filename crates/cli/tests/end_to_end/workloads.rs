@@ -87,6 +87,15 @@ fn a_search_outlasts_every_machine_and_replica_and_then_its_cluster() {
 }
 
 #[test]
+fn small_jobs_and_a_flood_give_their_answers_beside_a_search_while_machines_come_and_go() {
+    let report = weather("jobs,churn --job-rate 10");
+    assert!(number(&report, "small_jobs") > 15.0 && report["flood_jobs"] == 200, "{report}");
+    let delays = ["median", "p99"].map(|it| number(&report, &format!("added_delay_{it}_seconds")));
+    assert!(0.0 < delays[0] && delays[0] <= delays[1], "{report}");
+    assert!(number(&report, "over_bound") >= 1.0, "{report}");
+}
+
+#[test]
 fn calm_weather_takes_no_less_than_its_bound() {
     let report = weather("calm");
     assert!((3.5..4.5).contains(&number(&report, "bound_seconds")), "{report}");

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::loader::Loader;
 use crate::names::Matter;
+use crate::settings::JobOptions;
 use crate::suspension::records::{Job, Page};
 use crate::{JobId, TableId, VERSION, codec};
 
@@ -52,6 +53,9 @@ pub struct Head {
     pub call: u64,
     /// That of the program which it is to go on with, if it is given one. A job that has had another is no repeat.
     pub program: Option<crate::tables::Likeness>,
+    /// What is to differ from the settings that it had.
+    #[serde(default)]
+    pub options: JobOptions,
 }
 
 /// A page on its way to its job's home.

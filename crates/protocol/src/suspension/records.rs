@@ -14,10 +14,11 @@ use crate::goal::GoalKey;
 use crate::mark::Mark;
 use crate::origins::Names;
 use crate::scope::{Closing, Continuation, Piece, Role};
+use crate::settings::JobSettings;
 use crate::size::Needs;
 use crate::status::SharedTally;
 use crate::tables::Likeness;
-use crate::task::{Counter, Family, Kind, Output, TableIds, Tally};
+use crate::task::{Counter, Family, Kind, Output, StickyKey, TableIds, Tally};
 use crate::{ScopeId, TableId, codec, origins};
 
 /// Some records of one sort: about a megabyte of them, or a single one that is larger.
@@ -54,6 +55,9 @@ pub struct Job {
     pub keeps_lemmas: bool,
     /// Whether a task that is given up is parked.
     pub parks: bool,
+    /// Its owner, weight and deadline.
+    #[serde(default)]
+    pub settings: JobSettings,
     /// When it was submitted.
     pub submitted_unix_ms: u64,
     /// How long it has run. That decides for how long a task that fails is tried.
@@ -133,6 +137,9 @@ pub struct History {
     pub is_given_up: bool,
     /// Its last error, if it is parked.
     pub parked: Option<String>,
+    /// Its key, if it is sticky.
+    #[serde(default)]
+    pub sticky: Option<StickyKey>,
 }
 
 /// A scope that has not closed. It may have no member left, and then closes as soon as the job goes on.

@@ -125,8 +125,8 @@ pub struct Call {
     pub options: Options,
 }
 
-/// A task's priority, key, slots and pool.
-pub type Options = (f64, Option<u64>, u32, Option<String>);
+/// A task's priority, key, slots and pool, and whether it is sticky.
+pub type Options = (f64, Option<u64>, u32, Option<String>, bool);
 
 /// Comes before the shape of a task that Python knows only by name. That is no part of a shipped program.
 pub const FOREIGN: &str = "\0foreign ";
@@ -136,8 +136,9 @@ pub fn complete(mut task: DynamicTask, options: Options) -> Prioritized {
     if let Some(shape) = task.shape.strip_prefix(FOREIGN) {
         task.shape = shape.into();
     }
-    let (priority, _, slots, pool) = options;
-    task.with_priority(priority).with_slots(slots).with_pool(pool)
+    let (priority, key, slots, pool, is_sticky) = options;
+    let task = task.with_priority(priority).with_slots(slots).with_pool(pool);
+    task.with_sticky_key(key.filter(|_| is_sticky))
 }
 
 #[derive(Serialize, Deserialize)]
@@ -216,6 +217,7 @@ impl From<Error> for Fault {
             Error::Oversized(_)
             | Error::BadName(_)
             | Error::BadPool(_)
+            | Error::StickyGoal
             | Error::NotANumber
             | Error::OverLimit(_)
             | Error::Table(OverBudget { .. } | OutOfRange { .. } | TooLarge(_)) => {

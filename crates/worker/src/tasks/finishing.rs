@@ -31,6 +31,7 @@ impl Finishing<'_> {
         self.tasks.speculating().make_room_for(at, effects, Some(&next), now);
         self.tasks.holding().hold_for(at, effects.tables().chain(&next.tables), now);
         self.tasks.running += 1;
+        self.tasks.keeper.start(next.label.job);
         self.tasks.turns.start(next.label.job);
         let run =
             Run(self.tasks.bear(next, State::Running { since: now }, self.speculation_after(at)));

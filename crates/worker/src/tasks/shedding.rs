@@ -64,7 +64,7 @@ impl Shedding<'_> {
 
     /// Gives up at most `tasks` waiting tasks. Those here for their key go only if `swamped`.
     ///
-    /// It passes over the readers of tables that are here, and gives the label of one that is
+    /// It passes over sticky tasks and the readers of tables that are here, and gives the label of one that is
     /// [tied](Tasks::is_tied).
     pub fn shed(&mut self, mut tasks: usize, swamped: bool) -> Option<Label> {
         let (mut kept, mut tied) = (Vec::new(), None);
@@ -74,7 +74,10 @@ impl Shedding<'_> {
         {
             let (is_tied, task) = (self.tasks.is_tied(at), &mut self.tasks.held[at]);
             // Even one whose type seldom reads has followed its table, and would only miss it again.
-            if is_tied || task.is_reader && self.tasks.read_stats.is_read_here(&task.call.tables) {
+            if is_tied
+                || task.is_sticky
+                || task.is_reader && self.tasks.read_stats.is_read_here(&task.call.tables)
+            {
                 tied = tied.or(is_tied.then_some(task.call.label));
                 kept.push(at);
                 continue;
@@ -115,6 +118,44 @@ impl Shedding<'_> {
                 self.give_up(at);
             }
         }
+    }
+
+    /// Gives up the sticky tasks that wait. A newcomer may have taken their keys, and they may be hours of work.
+    pub fn shed_sticky(&mut self) {
+        if self.tasks.held.iter().any(|(_, task)| task.is_sticky) {
+            self.shed_those(|tasks, at| tasks[at].is_sticky);
+        }
+    }
+
+    /// Gives up each waiting task that `must_go`.
+    pub fn shed_those(&mut self, must_go: impl Fn(&Tasks, usize) -> bool) {
+        let mut kept = Vec::new();
+        while let Some(at) = self.tasks.queue.pop_next() {
+            if must_go(self.tasks, at) { self.give_up(at) } else { kept.push(at) }
+        }
+        kept.into_iter()
+            .rev()
+            .for_each(|at| self.tasks.queue.push(&self.tasks.held[at].call.label, at));
+    }
+
+    /// Gives up at most so many waiting `tasks` of `job`, of those that would do as well on any other worker.
+    pub fn hand_back(&mut self, job: JobId, mut tasks: usize) {
+        let mut kept = Vec::new();
+        while tasks > 0
+            && kept.len() < MAX_PASSED_OVER
+            && let Some(at) = self.tasks.queue.pop_last_of(job)
+        {
+            let Held { id, call, failure, is_sticky, .. } = &self.tasks.held[at];
+            let is_bulky = id.is_none() && self.tasks.tables.unsaved_tables.has_bulky(&call.tables);
+            // A try counts only where its bank has aimed it, so a bad task that kept moving would never be given up.
+            if self.tasks.is_tied(at) || *is_sticky || is_bulky || failure.keeps_failing {
+                kept.push(at);
+            } else {
+                self.give_up(at);
+                tasks -= 1;
+            }
+        }
+        kept.into_iter().for_each(|at| self.tasks.queue.push(&self.tasks.held[at].call.label, at));
     }
 
     /// Gives up the large tasks that wait.
@@ -178,7 +219,7 @@ impl Shedding<'_> {
         let tasks = tasks as usize;
         for _ in 0..tasks.min(self.tasks.queue.count(job, above, 2 * tasks) / 2) {
             let at = self.tasks.queue.pop_last_of(job).expect("it was just counted");
-            if self.tasks.is_tied(at) {
+            if self.tasks.is_tied(at) || self.tasks[at].is_sticky {
                 return self.tasks.queue.push(&self.tasks.held[at].call.label, at);
             }
             self.pass_to(at, Place::With(to));

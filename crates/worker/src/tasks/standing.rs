@@ -28,6 +28,7 @@ pub(crate) struct Failure {
     /// As in [`Delivery`](allback_protocol::task::Delivery).
     pub is_given_up: bool,
     pub flushed_as: Option<u32>,
+    pub keeps_failing: bool,
     /// Whether its run was abandoned for being late.
     pub was_late: bool,
     /// Whether its run has heard that it is to end at its next checkpoint.
@@ -72,17 +73,9 @@ impl Reporting<'_> {
     pub fn set_barred(&mut self, sorts: Vec<Sort>) {
         let has_more = sorts.iter().any(|sort| !self.tasks.standing.barred.contains(sort));
         self.tasks.standing.barred = sorts;
-        let mut kept = Vec::new();
-        while has_more && let Some(at) = self.tasks.queue.pop_next() {
-            if self.tasks.is_barred(&self.tasks.held[at].call.label) {
-                self.tasks.shedding().give_up(at)
-            } else {
-                kept.push(at)
-            }
+        if has_more {
+            self.tasks.shedding().shed_those(|tasks, at| tasks.is_barred(&tasks[at].call.label));
         }
-        kept.into_iter()
-            .rev()
-            .for_each(|at| self.tasks.queue.push(&self.tasks.held[at].call.label, at));
     }
 
     /// The run of the task in `held[at]` has finished so many `tasks` in this `time`.
@@ -90,7 +83,11 @@ impl Reporting<'_> {
     pub fn note_success(&mut self, at: usize, tasks: u64, time: Duration) {
         let (Label { job, kind, .. }, all) =
             (self.tasks.held[at].call.label, &mut self.tasks.standing.successes);
-        let more = Successes::new(job, kind, tasks.try_into().unwrap_or(u32::MAX), time);
+        let tasks = tasks.try_into().unwrap_or(u32::MAX);
+        let more = match self.tasks.held[at].is_sticky {
+            true => Successes::sticky(job, kind, tasks),
+            false => Successes::new(job, kind, tasks, time),
+        };
         match all.iter().position(|it| (it.job, it.kind) == (job, kind)) {
             Some(known) => all[known].merge(more),
             None if all.len() < MAX_SUCCESSES => all.push(more),

@@ -2,8 +2,10 @@
 
 use allback_protocol::link::Time;
 use allback_protocol::queue::{End, Queue};
-use allback_protocol::summary::{MAX_JOBS, QueueSummary};
-use allback_protocol::task::{Delivery, Place};
+use allback_protocol::reserve::Keep;
+use allback_protocol::settings::Stake;
+use allback_protocol::summary::QueueSummary;
+use allback_protocol::task::{Delivery, Place, Tie};
 use allback_protocol::{JobId, TaskId};
 use allback_sched::Elders;
 
@@ -43,7 +45,19 @@ impl Starting<'_> {
     /// Has the jobs' turns begin elsewhere than on the workers that joined before this one.
     pub fn shuffle_turns(&mut self, serial: u32) {
         self.tasks.turns.shuffle(serial.into());
-        self.tasks.first_turn = Some(allback_protocol::fleet::mix(serial.into()));
+    }
+
+    /// Learns whose jobs are, and what they weigh. If the news `is_whole`, all other jobs have the defaults.
+    pub fn brief(&mut self, jobs: Vec<(JobId, Stake)>, is_whole: bool) {
+        if is_whole {
+            self.tasks.turns.forget_stakes();
+        }
+        jobs.into_iter().for_each(|(job, stake)| self.tasks.turns.set_stake(job, stake));
+    }
+
+    /// Learns which jobs are light, and how many slots to keep for them.
+    pub fn keep(&mut self, order: Keep) {
+        self.tasks.keeper.handle_order(order, |job| self.tasks.turns.runs(job));
     }
 
     /// What waits, job by job. Jobs that have nothing waiting lose their place in the turns.
@@ -53,13 +67,13 @@ impl Starting<'_> {
     }
 
     pub fn deliver(&mut self, id: TaskId, delivery: Delivery) {
-        let Delivery { label, keyed, is_reader, moved, needs, tables, payload, .. } = delivery;
+        let Delivery { label, tie, moved, needs, tables, payload, .. } = delivery;
         let tables = tables.into_iter().map(|table| self.tasks.tables.handle(table)).collect();
         let (mark, payload) = (delivery.mark, Payload::from_slice(payload));
         let call = Call { label, mark, place: Place::Anywhere, tables, payload };
         self.tasks.tables.carry(&call.tables);
         self.tasks.unweighed_bytes += call.frontier_bytes();
-        if is_reader {
+        if tie == Tie::Reader {
             self.tasks.read_stats.note_reader(&label, &call.tables);
         }
         let at = self.tasks.held.insert(Held {
@@ -67,13 +81,15 @@ impl Starting<'_> {
             id: Some(id),
             state: State::Waiting,
             speculation: None,
-            keyed,
-            is_reader,
+            keyed: tie != Tie::None,
+            is_reader: tie == Tie::Reader,
+            is_sticky: tie == Tie::Sticky,
             moved,
             hindered: delivery.hindered,
             failure: standing::Failure {
                 is_given_up: delivery.is_given_up,
                 flushed_as: delivery.flushed_as,
+                keeps_failing: delivery.keeps_failing,
                 ..Default::default()
             },
         });
@@ -85,14 +101,16 @@ impl Starting<'_> {
         }
     }
 
-    /// Starts the task that `pick` chooses among those of the job whose turn it is.
+    /// Starts the task that `pick` chooses among those of the job whose turn it is. Only light jobs have
+    /// turns at a slot that `is_kept`.
     pub fn start(
         &mut self,
         mut pick: impl FnMut(JobId, &Queue<usize>) -> End,
+        is_kept: bool,
         now: Time,
     ) -> Option<Run> {
         let at = loop {
-            let at = self.pop_admitted(&mut pick)?;
+            let at = self.pop_admitted(&mut pick, is_kept)?;
             if self
                 .tasks
                 .speculation_of(at)
@@ -117,6 +135,7 @@ impl Starting<'_> {
             self.tasks.room.needs(at),
             now,
         );
+        self.tasks.keeper.start(self.tasks.held[at].call.label.job);
         self.tasks.turns.start(self.tasks.held[at].call.label.job);
         self.tasks.held[at].state = State::Running { since: now };
         self.tasks.meter.start(at, &self.tasks.held[at].call.label, now);
@@ -124,10 +143,20 @@ impl Starting<'_> {
         Run(at)
     }
 
+    fn pop_light(&mut self, pick: impl FnOnce(JobId, &Queue<usize>) -> End) -> Option<usize> {
+        let jobs = Vec::from_iter(self.tasks.light_jobs());
+        let job = self.tasks.turns.choose(jobs.into_iter())?;
+        self.tasks.queue.pop(job, pick(job, &self.tasks.queue))
+    }
+
     /// A job whose next task finds no memory loses its turn, and the others go on.
-    fn pop_admitted(&mut self, mut pick: impl FnMut(JobId, &Queue<usize>) -> End) -> Option<usize> {
+    fn pop_admitted(
+        &mut self,
+        mut pick: impl FnMut(JobId, &Queue<usize>) -> End,
+        is_kept: bool,
+    ) -> Option<usize> {
         loop {
-            let at = self.pop(&mut pick)?;
+            let at = if is_kept { self.pop_light(&mut pick) } else { self.pop(&mut pick) }?;
             let label = &self.tasks.held[at].call.label;
             if self.tasks.memory.admit(work(label)) {
                 return Some(at);
@@ -137,22 +166,24 @@ impl Starting<'_> {
     }
 
     fn pop(&mut self, pick: impl FnOnce(JobId, &Queue<usize>) -> End) -> Option<usize> {
-        // Among very many jobs, looking at each would cost more than exact turns are worth.
         let rivals = self.tasks.queue.jobs().len();
-        let turn = match rivals {
-            _ if self.tasks.may_be_backed_up() => {
-                let jobs = self.tasks.queue.jobs().filter(|&job| !self.tasks.is_backed_up(job));
-                let jobs: Vec<_> = jobs.take(MAX_JOBS).collect();
-                Some(self.tasks.turns.choose(jobs.into_iter())?)
-            }
-            0 | 1 => None,
-            2..=MAX_JOBS => self.tasks.turns.choose(self.tasks.queue.jobs()),
-            _ => {
-                let skipped = self.tasks.first_turn.take().map_or(0, |turn| turn % rivals as u64);
-                (0..=skipped).fold(None, |_, _| self.tasks.queue.take_turn())
-            }
+        let job = match rivals {
+            0 | 1 if !self.tasks.may_be_backed_up() => self.tasks.queue.jobs().next()?,
+            _ => self.choose_job()?,
         };
-        let job = turn.or_else(|| self.tasks.queue.take_turn())?;
         self.tasks.queue.pop(job, pick(job, &self.tasks.queue))
+    }
+
+    fn choose_job(&mut self) -> Option<JobId> {
+        let may_be_backed_up = self.tasks.may_be_backed_up();
+        let may_start = |tasks: &Tasks, job| !(may_be_backed_up && tasks.is_backed_up(job));
+        while let Some(job) = self.tasks.turns.next_lined_up() {
+            if self.tasks.queue.best_of(job).is_some() && may_start(self.tasks, job) {
+                return Some(job);
+            }
+        }
+        let rivals = self.tasks.queue.jobs().filter(|&job| may_start(self.tasks, job));
+        let rivals = Vec::from_iter(rivals);
+        self.tasks.turns.choose(rivals.into_iter())
     }
 }

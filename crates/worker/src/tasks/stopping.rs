@@ -76,6 +76,10 @@ impl Stopping<'_> {
             _ => Time::ZERO,
         };
         self.tasks.turns.stop(call.label.job, took);
+        self.tasks.keeper.stop(call.label.job, || match *state {
+            State::Running { since } => Some(now?.saturating_sub(since)),
+            _ => None,
+        });
         if let State::Running { since } =
             std::mem::replace(&mut self.tasks.held[at].state, State::Ending)
         {

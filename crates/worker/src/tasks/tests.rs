@@ -27,27 +27,11 @@ fn label(job: JobId, priority: i32) -> Label {
 }
 
 fn deliver(tasks: &mut Tasks, serial: u64, label: Label) {
-    let (keyed, is_reader, moved, needs, hindered, claim, tables) = Default::default();
-    let payload = &[];
-    let delivery = Delivery {
-        is_given_up: false,
-        flushed_as: None,
-        label,
-        mark: Default::default(),
-        keyed,
-        is_reader,
-        moved,
-        needs,
-        hindered,
-        claim,
-        tables,
-        payload,
-    };
-    tasks.starting().deliver(TaskId::delivered(serial), delivery);
+    tasks.starting().deliver(TaskId::delivered(serial), Delivery::from(label));
 }
 
 fn start(tasks: &mut Tasks) -> Run {
-    tasks.starting().start(|_, _| End::Next, Time::ZERO).unwrap()
+    tasks.starting().start(|_, _| End::Next, false, Time::ZERO).unwrap()
 }
 
 /// Runs the next task to its end. Its children stay here.

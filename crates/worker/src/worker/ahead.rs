@@ -6,7 +6,7 @@
 
 use allback_protocol::link::Time;
 
-use super::Worker;
+use super::{KeptSlots, Worker};
 
 use crate::{Effects, Run};
 
@@ -24,11 +24,12 @@ impl Worker {
 }
 
 impl RunsAhead<'_> {
-    /// Whether another run should start ahead. None does while a slot is free, or a run will want one back.
+    /// Whether another run should start ahead. None does while a slot is free or is to be kept, or a run will want one back.
     pub fn wants_run_ahead(&self) -> bool {
         self.worker.slots.ahead() < self.worker.timing.runs_ahead(self.worker.on_threads())
             && self.worker.free_slots() == 0
             && self.worker.out_of_slots() == 0
+            && KeptSlots::of(self.worker).promised == 0
     }
 
     /// Whether any run has started ahead, and is not yet known to have a slot.

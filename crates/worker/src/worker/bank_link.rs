@@ -5,7 +5,7 @@ use allback_protocol::commit::{Reply, Request};
 use allback_protocol::link::{Address, Time};
 use allback_protocol::message::ToBank;
 use allback_protocol::tables::{Copies, ToCatalog, Usage};
-use allback_protocol::task::Delivery;
+use allback_protocol::task::{Delivery, Tie};
 use allback_protocol::{AccountId, BankId};
 
 use super::{Event, Outcome, Worker};
@@ -91,7 +91,7 @@ impl BankLink<'_> {
                 self.refuse_flushes(flushes);
                 self.worker.tasks.changes_in(None).hold_back(task.tables.iter().copied());
             }
-            self.worker.was_fed |= !task.keyed;
+            self.worker.was_fed |= matches!(task.tie, Tie::None | Tie::Sticky);
             let is_too_wide = u32::from(task.label.extra_slots) >= self.worker.timing.slots();
             if is_too_wide
                 || self.worker.cancellations.covers(&task.label)

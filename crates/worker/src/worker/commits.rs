@@ -6,7 +6,7 @@ use allback_protocol::summary::QueueSummary;
 use allback_sched::tuning::{MAX_SUMMARY_DEPTH, SUMMARY_INTERVAL};
 use allback_sched::{News, Shed};
 
-use super::{Event, Outcome, Stage, Told, Worker};
+use super::{Event, KeptSlots, Outcome, Stage, Told, Worker, reserve};
 
 use crate::ticket::Ticket;
 
@@ -51,10 +51,12 @@ impl Worker {
             || self.session.is_link_new()
             || has_less
             || self.keep.is_some()
+            || reserve::has_news(self)
             || self.demand_changed();
         has_any.then(|| News {
             has_caller,
             is_pressing: changes.is_pressing()
+                || reserve::has_news(self)
                 || changes.onward.keys().any(|&job| self.tasks.has_used_up_window(job)),
             has_sent: changes.is_awaited(),
             has_finished: has_less || !changes.finished.is_empty(),
@@ -71,9 +73,10 @@ impl Worker {
         self.timing.demand(self.width(), self.policy.horizon(&self.situation()))
     }
 
-    /// How many tasks run or wait here.
+    /// How many tasks run here, or wait for a slot, but for those in kept slots.
     fn load(&self) -> usize {
-        (self.tasks.running() - self.tasks.abandoned()) as usize + self.tasks.queue().len()
+        let running = self.tasks.running() - self.tasks.abandoned() - KeptSlots::of(self).taken;
+        running as usize + self.tasks.queue().len()
     }
 
     fn demand_changed(&self) -> bool {
@@ -104,9 +107,11 @@ impl Committer<'_> {
 
     pub(super) fn commit(&mut self, now: Time) {
         self.shed(now);
+        reserve::report(self.worker, true, now);
         let mut commit = Commit {
             demand: self.worker.demand(),
             summary: self.summary(now),
+            is_draining: !self.worker.lifecycle.is_working(),
             leaving: self.worker.can_leave(),
             cleared: self.worker.borrower.cleared(),
             taken_back: self.worker.lender.take_counts(),
@@ -126,7 +131,8 @@ impl Committer<'_> {
         self.worker.readers().poll_takers(now);
         self.worker.tasks.shedding().spill(commit.demand);
         let Commit { demand, cleared, reserved_ids, .. } = commit;
-        self.worker.told = Told { demand, load: self.worker.load(), reserved_ids, cleared };
+        let kept = KeptSlots::of(self.worker).all();
+        self.worker.told = Told { demand, kept, load: self.worker.load(), reserved_ids, cleared };
         commit.extra_load = self.extra_load() + self.worker.tasks.room().waiting_for_slots() as i32;
         let cut = self.worker.tasks.cutter().cut(commit);
         self.worker.requests.await_flushes(cut.flushes);

@@ -6,7 +6,7 @@ use allback_protocol::link::{LinkCommand, LinkEvent, Time};
 use allback_protocol::message::{FromBank, ToBank};
 use allback_protocol::tables::FromCatalog;
 
-use super::{Event, Stage, Worker};
+use super::{Event, Stage, Worker, reserve};
 
 /// How often to look whether the last handle to a kept table has gone.
 const SWEEP: Duration = Duration::from_millis(100);
@@ -26,6 +26,7 @@ impl Worker {
                 self.waits.set_lacks_news(true);
                 self.tasks.reporting().set_barred(Vec::new());
                 self.watch.handle_new_link(now);
+                self.tasks.keeper.handle_new_link();
                 if self.session.handle_welcome(cluster, position, worker, now) {
                     self.events.push_back(Event::Joined(cluster, worker));
                     self.tasks.starting().shuffle_turns(worker.serial);
@@ -61,7 +62,11 @@ impl Worker {
                 if self.session.has_inbox() {
                     self.borrower.handle_epoch(news.epoch);
                     self.tasks.renewer().set_epoch(self.borrower.epoch().unwrap_or_default());
+                    let newest = self.fleet.newest();
                     self.fleet.handle_news(news);
+                    if self.fleet.newest() > newest {
+                        self.tasks.shedding().shed_sticky();
+                    }
                 }
             }
             Some(FromBank::Shed { keep, idle }) => {
@@ -71,11 +76,15 @@ impl Worker {
             Some(FromBank::ShedLarge) if !self.can_start_large(now) => {
                 self.tasks.shedding().shed_large()
             }
+            Some(FromBank::Keep(order)) => self.tasks.starting().keep(order),
             Some(FromBank::Cancelled(accounts)) => self.bank_link().handle_cancelled(accounts),
             Some(FromBank::Ended(accounts)) => self.cancellations.forget(&accounts),
             Some(FromBank::Windows(news)) => {
                 self.tasks.windows.handle_news(news);
                 self.tasks.shedding().shed_shut();
+            }
+            Some(FromBank::Briefings { jobs, is_whole }) => {
+                self.tasks.starting().brief(jobs, is_whole)
             }
             Some(FromBank::Barred(sorts)) => self.tasks.reporting().set_barred(sorts),
             Some(FromBank::GiveUpLate { late, runs })
@@ -138,6 +147,7 @@ impl Worker {
             self.tasks.shedding().shed_all(|table| self.spread.successor(table));
             self.tasks.shedding().shed_large();
         }
+        reserve::handle_timeout(self, now);
         self.loans().tend_loans(now);
         if let Some(accounts) = self.watch.poll(self.tasks.speculations().labels(), now) {
             self.session.send(&ToBank::Watch(accounts), now);
@@ -165,6 +175,7 @@ impl Worker {
         let tables_at = if has_news { Time::ZERO } else { self.tasks.holds().poll_timeout() };
         let first = self.session.poll_timeout().min(self.tasks.stopwatch.poll_timeout());
         let first = first.min(self.backoff.poll_timeout());
+        let first = first.min(reserve::poll_timeout(self));
         let first = first.min(self.slots.poll_timeout()).min(self.tasks.room().poll_timeout());
         let first = self.hand_over.iter().map(|it| it.poll_timeout()).fold(first, Time::min);
         let others = [tables_at, self.commit_at(), self.loans_due_at(), self.watch.poll_timeout()];

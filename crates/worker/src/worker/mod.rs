@@ -10,6 +10,7 @@ mod memory;
 mod notice;
 mod offers;
 mod readers;
+mod reserve;
 mod runs;
 mod stubs;
 mod tables;
@@ -41,6 +42,7 @@ pub use self::memory::RunMemory;
 pub use self::notice::Departure;
 pub use self::offers::Sending;
 pub use self::readers::Readers;
+use self::reserve::KeptSlots;
 pub use self::stubs::Stubs;
 pub use self::tables::{Put, Puts};
 pub use self::time_limits::TimeLimits;
@@ -183,6 +185,8 @@ pub enum Outcome {
 
 struct Told {
     demand: WorkerDemand,
+    /// How many slots were kept for light jobs, and so left out of that.
+    kept: u32,
     load: usize,
     reserved_ids: u32,
     cleared: Cleared,
@@ -230,6 +234,7 @@ impl Worker {
             keep: None,
             told: Told {
                 demand: WorkerDemand { width: slots, want: slots },
+                kept: 0,
                 load: 0,
                 reserved_ids: 0,
                 cleared: Cleared::default(),
@@ -253,8 +258,9 @@ impl Worker {
         self.lifecycle.stage() == Stage::Leaving && self.tasks.can_testify()
     }
 
+    /// How many more tasks of any job could begin.
     fn free_slots(&self) -> usize {
-        self.width().saturating_sub(self.begun()) as usize
+        self.open_slots().saturating_sub(self.begun() + KeptSlots::of(self).vacant) as usize
     }
 
     /// How many runs have begun that may still count.
@@ -266,10 +272,19 @@ impl Worker {
         self.slots.on_threads(self.tasks.running())
     }
 
-    /// How many tasks should have begun, counting those that wait for bytes.
+    /// How many tasks should have begun, outside the slots that are kept for light jobs.
     fn width(&self) -> u32 {
-        let room = self.tasks.room();
-        let width = self.slots.width(&self.timing, self.tasks.abandoned() + room.extra_slots());
+        self.open_slots().saturating_sub(KeptSlots::of(self).all())
+    }
+
+    /// How many tasks there are slots for, counting those that wait for bytes.
+    fn all_slots(&self) -> u32 {
+        self.slots.width(&self.timing, self.tasks.abandoned() + self.tasks.room().extra_slots())
+    }
+
+    /// The same, unless no more may begin just now.
+    fn open_slots(&self) -> u32 {
+        let (room, width) = (self.tasks.room(), self.all_slots());
         match self.lifecycle.is_working() {
             true if room.admits_small() && !self.tasks.lacks_memory() => width,
             true => width.min(self.begun()),

@@ -58,6 +58,7 @@ impl Readers<'_> {
         });
         let follows = is_far
             && !task.is_reader
+            && !task.is_sticky
             && self.worker.tasks.read_stats.should_follow(&label, access, cost);
         follows && self.restart_at(run, Place::Reader(Spread::key_of(access.table)), now)
     }

@@ -6,7 +6,7 @@ use allback_protocol::size::Needs;
 use allback_protocol::standing::Blame;
 use allback_sched::{Occupancy, Outlets, Situation};
 
-use super::Worker;
+use super::{KeptSlots, Worker, reserve};
 use crate::tasks::State;
 use crate::tasks::Step;
 use crate::{Call, Effects, Run};
@@ -19,7 +19,8 @@ impl Worker {
         } else if self.can_start_large(now) {
             1
         } else {
-            self.tasks.startable(self.free_slots().min(self.free_threads()))
+            let of_any_job = self.tasks.startable(self.free_slots().min(self.free_threads()));
+            of_any_job.max(reserve::startable(self))
         }
     }
 
@@ -59,6 +60,7 @@ impl Worker {
             return self.tasks.starting().start_large(now);
         }
         let Situation { width, running, free_slots, workers, .. } = self.situation();
+        let is_kept = reserve::startable(self) > 0 && KeptSlots::of(self).vacant > 0;
         let (policy, tasks, bank) = (&mut self.policy, &self.timing, &self.bank_stats);
         self.tasks.starting().start(
             |job, queue| {
@@ -67,6 +69,7 @@ impl Worker {
                     &Situation { queue, tasks, bank, width, running, free_slots, workers },
                 )
             },
+            is_kept,
             now,
         )
     }

@@ -1,5 +1,6 @@
 //! `weather`: a wide search on a fleet that is never healthy, timed against the slots that were there.
 
+mod customers;
 mod fleet;
 mod forecast;
 mod tasks;
@@ -10,12 +11,16 @@ use std::time::{Duration, Instant, SystemTime};
 use allback::Client;
 use allback::status::Verdict;
 use clap::ValueEnum;
+use fastrand::Rng;
 
+use self::customers::Customers;
+pub use self::customers::Request;
 use self::fleet::Storm;
 pub use self::fleet::{Fleet, Machine, MachineSpec, Successor};
 use self::forecast::Forecast;
 use self::tasks::Tree;
 pub use self::tasks::{Goal, Hog, find_solver};
+use crate::answer::mix;
 use crate::{Bench, BenchError, ByteRange};
 
 /// A run is given up after so many times the seconds of a healthy fleet.
@@ -39,6 +44,9 @@ pub struct Weather {
     /// The sizes of the tables
     #[arg(long, value_name = "MIN..MAX", default_value = "100KB..5MB")]
     pub table_bytes: ByteRange,
+    /// How many small jobs arrive in a second. Together they need a quarter of the slots
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    pub job_rate: u16,
 }
 
 /// One kind of trouble.
@@ -66,6 +74,8 @@ pub enum Kind {
     Move,
     /// Each replica of the banks gets notice, and is replaced by one at a new address
     Replicas,
+    /// Small jobs of many owners arrive meanwhile, and one owner sends a flood
+    Jobs,
 }
 
 impl Weather {
@@ -84,6 +94,16 @@ impl Weather {
             outage: None,
         };
         let walk = tree.walk(tasks.max(1));
+        let customers = self.has(Kind::Jobs).then(|| {
+            let (seconds, seed) = (f64::from(self.seconds), mix(bench.seed(), Kind::Jobs as u64));
+            // Nobody would move those jobs, so they come to the cluster that the search ends on.
+            let after_move = forecast.move_at.map(|at| at + 0.1 * seconds..at + 0.3 * seconds);
+            let arrivals = (self.job_rate, after_move.unwrap_or(0.2 * seconds..seconds));
+            let (search, all) = ((tasks.max(1), tree.mean), slots * u64::from(self.machines));
+            Customers::draw(&mut Rng::with_seed(seed), arrivals, search, all)
+        });
+        let work = walk.work + customers.as_ref().map_or(Duration::ZERO, Customers::work);
+        let earliest_end = customers.as_ref().map_or(0.0, Customers::earliest_end);
 
         let successor = forecast.move_at.map(|at| bench.plan_move(Duration::from_secs_f64(at)));
         let (client, successor) = successor.transpose()?.unzip();
@@ -94,7 +114,10 @@ impl Weather {
         let dated = |seconds| date + Duration::from_secs_f64(seconds);
         tree.outage = forecast.outage.as_ref().map(|it| (dated(it.start), dated(it.end)));
         let storm = storm.start(began);
-        let patience = Duration::from_secs_f64(self.horizon());
+        let patience = Duration::from_secs_f64(self.horizon().max(2.0 * earliest_end));
+        let customers = customers.zip(Some(client.clone())).map(|(customers, client)| {
+            thread::spawn(move || customers.run(&client, began, began + patience))
+        });
         let hog = forecast.hog.map(|at| thread::spawn(move || run_hog(&client, at)));
 
         let job = bench.run_job_within(&tree.root(tasks.max(1)), walk.answer, patience)?;
@@ -104,15 +127,26 @@ impl Weather {
                 Err(problem) => bench.problem(problem),
             }
         }
+        let mut seconds = bench.seconds();
+        if let Some(customers) = customers {
+            let outcome = customers.join().expect("it only waits for its jobs")?;
+            seconds = seconds.max(outcome.seconds);
+            bench.figure("small_jobs", outcome.delays.len());
+            bench.figure("small_jobs_at_once", outcome.most_at_once);
+            bench.figure("added_delay_median_seconds", outcome.delay(0.5));
+            bench.figure("added_delay_p99_seconds", outcome.delay(0.99));
+            bench.figure("flood_jobs", outcome.flood_jobs);
+            outcome.problems.into_iter().for_each(|problem| bench.problem(problem));
+        }
         let aftermath = storm.end()?;
         bench.keep(aftermath.machines);
         if job.is_none() {
             bench.gave_up(patience);
         }
-        let by_slots = forecast.time_for(walk.work.as_secs_f64() / slots as f64);
-        let bound = by_slots.max(walk.longest_path.as_secs_f64());
+        let by_slots = forecast.time_for(work.as_secs_f64() / slots as f64);
+        let bound = by_slots.max(walk.longest_path.as_secs_f64()).max(earliest_end);
         bench.figure("bound_seconds", bound);
-        bench.figure("over_bound", bench.seconds() / bound);
+        bench.figure("over_bound", seconds / bound);
         bench.figure("machines_gone", aftermath.gone);
         bench.figure("replicas_gone", aftermath.replicas_gone);
         bench.figure("machines_lost_to_memory", aftermath.lost_to_memory);

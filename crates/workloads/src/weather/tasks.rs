@@ -140,7 +140,7 @@ impl Task for Goal {
         if let Some((content, table)) = self.table.as_ref().filter(|_| step.reads) {
             content.read(cx, table)?;
         }
-        work(step.time * if *HEALTH == Health::Slow { SLOWDOWN } else { 1 }, step.pieces)?;
+        work(step.time, step.pieces)?;
         cx.add_wrapping(CHECKSUM, self.node.id);
         if step.puts {
             let content = self.tree.table_bytes.content(self.node.id);
@@ -155,8 +155,9 @@ impl Task for Goal {
     }
 }
 
-/// Blocks for `time`, and takes its memory in the first half of that.
-fn work(time: Duration, pieces: u32) -> std::io::Result<()> {
+/// Blocks for what takes `time` on a sound machine, and takes its memory in the first half of that.
+pub fn work(time: Duration, pieces: u32) -> std::io::Result<()> {
+    let time = time * if *HEALTH == Health::Slow { SLOWDOWN } else { 1 };
     let (began, mut memory) = (Instant::now(), Vec::new());
     for piece in 0..pieces {
         sleep((time * piece / (2 * pieces)).saturating_sub(began.elapsed()));

@@ -36,7 +36,7 @@ fn start(bank: &mut Bank, name: &str) -> Task {
         parks: false,
         call: None,
     };
-    bank.submit(CLIENT, name.into(), first, &mut Vec::new()).unwrap();
+    bank.submit(CLIENT, name.into(), first, None, &Default::default(), &mut Vec::new()).unwrap();
     let job = bank.jobs.named(name).unwrap();
     bank.queues.pop_next_of(&mut bank.parts, job).unwrap()
 }

@@ -121,6 +121,7 @@ impl TwoBanks {
         let request = Request::Submit {
 patience_ms: None,
             name, type_name, kind, tables, likeness, payload, keeps_lemmas, parks, call, earliest, extra_slots,
+            sticky: None, options: Default::default(),
         };
         request
     }

@@ -216,6 +216,7 @@ pub(super) fn accept_record(bank: &mut Bank, id: JobId, Record { job, age_ms }: 
     bank.jobs.swap_bulk(id, &mut bank.removals.bequests.arriving.remove(&id).unwrap_or_default());
     bank.jobs.make_room(id, &bank.rules);
     bank.jobs.start_clock(id, bank.clock.now_ms(), age_ms);
+    crate::bank::settings::adopt(bank, id);
 }
 
 /// At the first bank, which answers for the names and jobs of `from` after this.

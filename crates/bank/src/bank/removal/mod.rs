@@ -342,6 +342,8 @@ impl Bank {
                 Item::Cancel(_) | Item::Forget(_) | Item::Windows(_) => {}
                 Item::Owners(..) | Item::ForgetGoals(_) => {}
                 Item::Pause(_) | Item::Dropping(_) => {}
+                // Every bank says all of that anew after a removal.
+                Item::Settings(..) => {}
                 // The removal has ended its cut.
                 Item::Suspension(..) => {}
                 Item::Payload(.., PayloadMessage::Forget) => {}

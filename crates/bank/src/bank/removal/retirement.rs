@@ -205,7 +205,9 @@ impl Bank {
         if !self.removals.departure.is_transferring() {
             self.send_tasks_away(&mut budget);
             self.seal(Lane::Credit);
+            // No task follows the accounts. One that still waits, in whichever queue, would end with this bank.
             if budget.is_spent()
+                || self.queues.len(&self.parts) > 0
                 || self.has_deferred_work()
                 || !self.channels.is_done_with_third_banks()
             {
@@ -221,6 +223,7 @@ impl Bank {
             });
             let back = back.map(|(&table, &version)| (table, version)).collect();
             self.tell_first_bank(RemovalMessage::TablesBack(back));
+            crate::bank::settings::bequeath(self);
             self.removals.departure.begin_transfer(std::mem::take(&mut self.catalog));
         }
         if !bequest::send(self, &mut budget) {
@@ -249,7 +252,8 @@ impl Bank {
         let mut successor = self.channels.with(BankId::FIRST);
         while !budget.is_spent() {
             // Parked tasks stay with their job's record.
-            let mut queues = self.queues.in_place().chain(self.queues.set_aside.pausing());
+            let queues = self.queues.in_place().chain(self.queues.sticky.staying());
+            let mut queues = queues.chain(self.queues.set_aside.pausing());
             if let Some(task) = queues.find_map(|it| it.pop_next(&mut self.parts)) {
                 budget.spend(1, task.memory_size().1);
                 successor.push(Lane::Work, &Item::Task(Place::Anywhere, task));

@@ -92,6 +92,7 @@ impl<'a> Maker<'a> {
                 needs,
                 is_given_up,
                 parked: _,
+                sticky,
             } = *history;
             let spent_names = SpentNames::from_record((spent_names, spent_by_content));
             let replacement = is_given_up.then_some(Replacement::Due);
@@ -102,6 +103,7 @@ impl<'a> Maker<'a> {
                 json_kind,
                 needs,
                 replacement,
+                sticky,
                 ..History::default()
             }
             .into()

@@ -25,6 +25,7 @@ use allback_protocol::commit::Refusal;
 use allback_protocol::limits::{Limit, MAX_NAME_BYTES};
 use allback_protocol::names::Name;
 use allback_protocol::resumption::{GIVE_UP_MS, Head, Order, Progress, SILENCE_MS};
+use allback_protocol::settings::JobSettings;
 use allback_protocol::status::Verdict;
 use allback_protocol::suspension::records;
 use allback_protocol::tables::Likeness;
@@ -216,7 +217,7 @@ pub(super) fn release(bank: &mut Bank, budget: &mut Budget) {
 
 fn look(
     bank: &Bank,
-    Head { copy, job: record, call, program }: &Head,
+    Head { copy, job: record, call, program, options: _ }: &Head,
 ) -> Result<Progress, Refusal> {
     let Some(id) = bank.jobs.named(&record.name) else { return Ok(Progress::Absent) };
     let job = bank.jobs.get(id).expect("it has a name");
@@ -237,7 +238,7 @@ fn look(
 
 fn begin(
     bank: &mut Bank,
-    Head { copy, job: record, call: owner, program }: Head,
+    Head { copy, job: record, call: owner, program, options }: Head,
 ) -> Result<Progress, Refusal> {
     let records::Job { name, first_task, keeps_lemmas, parks, counters, .. } = record;
     let records::FirstTask { type_name, kind, payload, likeness, call } = first_task;
@@ -249,6 +250,8 @@ fn begin(
     let first = FirstTask {
         type_name, kind, payload, tables, likeness, keeps_lemmas, parks, call, extra_slots,
     };
+    let settings =
+        JobSettings { updates: 0, ..record.settings }.with(&options, bank.events.unix_ms)?;
     bank.jobs.check_room(&first, &bank.rules)?;
     if keeps_lemmas && bank.lemmas.is_full(&bank.rules) {
         return Err(Refusal::OverLimit(Limit::Lemmas));
@@ -273,7 +276,8 @@ fn begin(
     report.tally = record.tally;
     report.slot_us = record.slot_us;
     counters.iter().for_each(|(name, &counter)| report.counters.count(name, counter));
-    bank.jobs.open(job, name, first, record.submitted_unix_ms);
+    bank.jobs.open(job, name, first, settings, record.submitted_unix_ms);
+    super::settings::adopt(bank, job);
     *bank.jobs.resumed_mut(job).expect("it is open") =
         Some(Resumed { copy, is_whole: false, replaces, program, memory_mib: 0 });
     bank.jobs.start_clock(job, bank.clock.now_ms(), record.age_ms);

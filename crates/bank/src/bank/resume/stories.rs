@@ -241,7 +241,7 @@ fn output(text: &str) -> Output {
 
 fn head(pages: &[Page]) -> Head {
     let Page::Job(job) = &pages[0] else { panic!("the job comes first") };
-    Head { copy: 1, job: (**job).clone(), call: 1, program: None }
+    Head { copy: 1, job: (**job).clone(), call: 1, program: None, options: Default::default() }
 }
 
 /// Every task has the mark 1, and refers to `table`.
@@ -295,6 +295,7 @@ fn copy(table: TableId) -> Vec<Page> {
         name: "job".into(),
         first_task: FirstTask { type_name, kind: KIND, payload, likeness, call: Some(77) },
         keeps_lemmas: true,
+        settings: Default::default(),
         parks: true,
         submitted_unix_ms: 0,
         age_ms: 0,

@@ -200,7 +200,7 @@ impl Suspensions {
 pub(super) fn note_arrival(bank: &mut Bank, item: &Item) {
     let job = match item {
         _ if bank.suspensions.parts.is_empty() => None,
-        Item::Suspension(..) => None,
+        Item::Suspension(..) | Item::Settings(..) => None,
         Item::Return(credit) => Some(credit.credit().0),
         item => item.job(),
     };

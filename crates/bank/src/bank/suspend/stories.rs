@@ -52,9 +52,8 @@ impl Home {
         let name = name.to_string();
         #[rustfmt::skip]
         let request = Request::Submit {
-patience_ms: None,
-            name, type_name, kind, tables, likeness, payload, keeps_lemmas, parks, call, earliest: Vec::new(),
-extra_slots,
+            name, type_name, kind, tables, likeness, payload, keeps_lemmas, parks, call, extra_slots,
+            earliest: Vec::new(), patience_ms: None, sticky: None, options: Default::default(),
         };
         let Reply::Job(job) = self.ask(request) else { panic!("it was refused") };
         job

@@ -7,6 +7,7 @@ mod job_parts;
 mod local_epochs;
 mod names;
 mod tree;
+mod turns;
 mod whole_parts;
 mod windows;
 
@@ -29,11 +30,13 @@ pub(super) const STEPS: &[&[Step]] = &[
         names::count,
         job_parts::gather,
     ],
-    &[whole_parts::gather, names::count_those_abroad],
+    // `whole_parts` reads the queues with today's types, so those must have their turns already.
+    &[turns::enter_jobs, whole_parts::gather, names::count_those_abroad],
+    &[turns::enter_jobs],
 ];
 
 /// The same for each value that follows the bank.
-const STEPS_OF_PARTS: [&[Step]; STEPS.len()] = [&[job_parts::strip_runs], &[]];
+const STEPS_OF_PARTS: [&[Step]; STEPS.len()] = [&[job_parts::strip_runs], &[], &[]];
 
 /// Reads a bank that was written in `format`.
 pub(super) fn read_bank(source: &mut impl Read, format: u32) -> io::Result<Bank> {

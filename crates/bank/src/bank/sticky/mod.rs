@@ -1,0 +1,199 @@
+//! Keeps the sticky tasks of one key on one worker.
+//!
+//! A hash of the key ranks the banks, and the first that can run the task [seats](seats) the key at one of its workers.
+//! Each worker has a queue of its own here, so a backlog goes to disk like any other, and no other worker is fed from it.
+//!
+//! A task has its key for life. So however it comes back to a bank, it goes the same way again.
+
+mod seats;
+
+use std::collections::BTreeMap;
+
+use allback_protocol::fleet::mix;
+use allback_protocol::message::Lane;
+use allback_protocol::size::Class;
+use allback_protocol::task::{Place, StickyKey};
+use allback_protocol::{BankId, JobId, WorkerId};
+use serde::{Deserialize, Serialize};
+
+use self::seats::{Seats, admits};
+use super::channel::Item;
+use super::deferred::Budget;
+use super::identities::{Identities, Identity};
+use super::job_part::JobParts;
+use super::queues::banks_that_run;
+use super::ready_queue::ReadyQueue;
+use super::task::Task;
+use super::windows::Windows;
+use super::{Bank, census};
+
+/// Every entry looks for starved jobs at every worker, so only among so many owners, and so many jobs of each.
+const LOOKS: usize = 4;
+
+/// The sticky tasks that wait at a bank, and the workers of their keys.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Sticky {
+    seats: Seats,
+    by_worker: BTreeMap<WorkerId, ReadyQueue>,
+    /// Those that no worker can have for now.
+    unseated: Option<ReadyQueue>,
+    /// Those that must be placed anew. They may be millions, and move a part at a time.
+    moving: Vec<ReadyQueue>,
+}
+
+impl Sticky {
+    pub fn all(&self) -> impl Iterator<Item = ReadyQueue> {
+        self.staying().chain(self.moving.iter().copied())
+    }
+
+    pub fn staying(&self) -> impl Iterator<Item = ReadyQueue> {
+        self.by_worker.values().copied().chain(self.unseated)
+    }
+
+    pub fn wait_for(&self, worker: WorkerId) -> bool {
+        self.by_worker.contains_key(&worker)
+    }
+
+    pub fn is_moving(&self, queue: ReadyQueue) -> bool {
+        self.moving.contains(&queue)
+    }
+
+    /// There may be a worker now for the tasks that had none.
+    pub fn reconsider(&mut self) {
+        self.moving.extend(self.unseated.take());
+    }
+
+    /// For each job that has such tasks: the class of one, and about how many are of its type.
+    pub fn unseated(&self, parts: &JobParts) -> impl Iterator<Item = (JobId, Class, u64)> {
+        let jobs = self.unseated.into_iter().flat_map(|queue| queue.jobs(parts));
+        let sharers = jobs.clone().count();
+        jobs.filter_map(move |(job, tasks)| {
+            let class = tasks.example(Task::class)?;
+            let count = census::by_kind(tasks, sharers).get(&class.kind).copied().unwrap_or(1.0);
+            Some((job, class, count.round() as u64))
+        })
+    }
+
+    /// Gives each worker as many of its own as it wants.
+    pub fn feed(
+        &mut self,
+        identities: &mut Identities,
+        parts: &mut JobParts,
+        windows: &Windows,
+        now_ms: u64,
+    ) {
+        self.welcome(identities, now_ms);
+        for (worker, tasks) in self.by_worker.clone() {
+            let identity = identities.live.get_mut(&worker).filter(|it| !it.is_draining);
+            let stays = identity.is_some_and(|it| feed_one(it, tasks, parts, windows));
+            self.moving.extend((!stays).then_some(tasks));
+            if !stays || tasks.is_empty(parts) {
+                self.by_worker.remove(&worker);
+            }
+        }
+        self.moving.retain(|tasks| !tasks.is_empty(parts));
+    }
+
+    /// The tasks that wait for the keys which newcomers take must follow those.
+    fn welcome(&mut self, identities: &Identities, now_ms: u64) {
+        for giver in self.seats.welcome(identities, now_ms) {
+            self.moving.extend(self.by_worker.remove(&giver));
+        }
+    }
+}
+
+/// Says no if the worker may no longer have one of the tasks.
+fn feed_one(
+    identity: &mut Identity,
+    tasks: ReadyQueue,
+    parts: &mut JobParts,
+    windows: &Windows,
+) -> bool {
+    // Its other tasks do not count. They can be shed, and may never run out.
+    while let Some(task) =
+        match identity.tasks.sticky().min(identity.load().tasks) < identity.demand.want {
+            true => tasks.pop_ready(parts, windows),
+            false => pop_for_starved_job(identity, tasks, parts, windows),
+        }
+    {
+        let is_admitted = admits(identity, &task);
+        let has_room = !task.is_large() || identity.prospect(&task).is_some();
+        if !(is_admitted
+            && has_room
+            && (is_starved(identity, task.job()) || identity.has_memory_for(&task, windows)))
+        {
+            tasks.put_back(parts, task);
+            return is_admitted;
+        }
+        identity.tasks.deliver(task, false);
+    }
+    true
+}
+
+/// A worker shares its slots only among the jobs that it has tasks of, and one job's sticky backlog there may last for
+/// hours. So however many it has, it gets one for each slot from any other job.
+fn pop_for_starved_job(
+    identity: &Identity,
+    tasks: ReadyQueue,
+    parts: &mut JobParts,
+    windows: &Windows,
+) -> Option<Task> {
+    let next = tasks.by_owner(parts).take(LOOKS).flat_map(|jobs| jobs.take(LOOKS));
+    let starved = Vec::from_iter(next.filter(|&job| is_starved(identity, job)));
+    starved.into_iter().find_map(|job| tasks.pop_ready_of(parts, windows, job))
+}
+
+fn is_starved(identity: &Identity, job: JobId) -> bool {
+    identity.tasks.counts().of(job) < identity.demand.width.min(identity.demand.want) as usize
+}
+
+/// Has a task wait for the worker of its `key`. If it `was_sent`, every bank that ranks higher has been passed over.
+pub(super) fn place(bank: &mut Bank, key: StickyKey, task: Task, was_sent: bool) {
+    let Bank { id, queues, identities, parts, directory, channels, clock, .. } = bank;
+    let (class, rank) =
+        (task.class(), |bank: BankId| mix(u64::from(key.0) << 16 | u64::from(bank.0)));
+    // Banks do not know whose workers are sick or draining. Unless it only went down the ranks, it could go round.
+    let may_rise = !was_sent || !queues.can_run(class);
+    let others = banks_that_run(directory, class).filter(|&it| may_rise || rank(it) < rank(*id));
+    let other = others.max_by_key(|&it| rank(it)).filter(|&it| directory.may_send(class, it));
+
+    let sticky = &mut queues.sticky;
+    sticky.welcome(identities, clock.now_ms());
+    let is_first = other.is_none_or(|it| rank(it) < rank(*id));
+    let worker = is_first.then(|| sticky.seats.seat(key, &task, identities, clock.now_ms()));
+    let queue = match (worker.flatten(), other) {
+        (Some(worker), _) => {
+            sticky.by_worker.entry(worker).or_insert_with(|| ReadyQueue::new(parts))
+        }
+        (None, None) => sticky.unseated.get_or_insert_with(|| ReadyQueue::new(parts)),
+        (None, Some(other)) => {
+            return channels.with(other).push(Lane::Work, &Item::Task(Place::Sticky(key), task));
+        }
+    };
+    queue.push(parts, task);
+}
+
+/// Whether [`move_on`] has work. It waits while its job has no room in a channel, since what waits there is in memory.
+pub(super) fn can_move(bank: &Bank) -> bool {
+    let Some(tasks) = bank.queues.sticky.moving.last() else { return false };
+    let next = tasks.next_to_move(&bank.parts);
+    let is_open = |to| bank.directory.get(to).is_some_and(|route| route.open);
+    !bank
+        .channels
+        .queued()
+        .any(|(to, queued)| next.is_some_and(|job| queued.has(job)) && is_open(to))
+}
+
+pub(super) fn move_on(bank: &mut Bank, budget: &mut Budget) {
+    while !budget.is_spent() && can_move(bank) {
+        let moving = &mut bank.queues.sticky.moving;
+        match moving.last().and_then(|tasks| tasks.pop_to_move(&mut bank.parts, budget)) {
+            Some(task) => {
+                budget.spend(task.shares().count(), task.payload.len());
+                bank.keep(task);
+            }
+            None if moving.pop_if(|tasks| tasks.is_empty(&bank.parts)).is_some() => {}
+            None => return,
+        }
+    }
+}

@@ -1,0 +1,74 @@
+"""A job's owner, weight and deadline, as keywords."""
+
+from __future__ import annotations
+
+import inspect
+from collections.abc import Sequence
+from datetime import datetime, timedelta
+from typing import Any, TypedDict, cast
+
+from . import _native
+from ._foreign import ANY_SHAPE, Foreign
+from ._task import Task, checked
+
+Deadline = float | timedelta | datetime | None
+
+# Nobody means 30 years from now. A larger number is a time stamp, and the job would never be ended.
+MOST_SECONDS = 1e9
+
+
+class JobUpdate(TypedDict, total=False):
+    """What `Job.update` can change."""
+
+    weight: float | None
+    """The job's claim on slots beside other jobs, from 0.001 to 1000. It begins with 1."""
+    deadline: Deadline
+    """When it fails unless it is done. A number is seconds from now, and `None` is never."""
+
+
+class JobOptions(JobUpdate, total=False):
+    """What can be set as a job is submitted or resumed."""
+
+    owner: str | None
+    """Whose it is. That is by default ALLBACK_OWNER, or else the name of the client's credential."""
+
+
+def native(options: JobOptions) -> _native.JobOptions:
+    if unknown := sorted(options.keys() - JobOptions.__optional_keys__):
+        raise TypeError(f"a job has no setting {unknown[0]!r}")
+    result = _native.JobOptions()
+    if (owner := options.get("owner")) is not None:
+        result = result.owner(owner)
+    if (weight := options.get("weight")) is not None:
+        result = result.weight(weight)
+    if "deadline" not in options:
+        return result
+    deadline = options["deadline"]
+    if isinstance(deadline, datetime):
+        return result.deadline_at(max(0, round(1000 * deadline.timestamp())))
+    if deadline is None:
+        return result.deadline_in(None)
+    if not isinstance(deadline, timedelta):
+        if not deadline < MOST_SECONDS:
+            raise ValueError("a deadline is seconds from now, a timedelta, a datetime or None")
+        deadline = timedelta(seconds=max(deadline, 0))
+    return result.deadline_in(max(deadline, timedelta()))
+
+
+def take(task: Task[...], args: Sequence[Any], kwargs: dict[str, Any]) -> JobOptions:
+    """Takes the settings out of a first task's arguments, but for those that the task itself accepts."""
+    names = kwargs.keys() & JobOptions.__optional_keys__
+    if not names:
+        return {}
+    if not isinstance(task, Foreign):
+        parameters = inspect.signature(checked(task).function).parameters
+        if any(it.kind is it.VAR_KEYWORD for it in parameters.values()):
+            return {}
+        names -= parameters.keys()
+    elif task.version == ANY_SHAPE and not args:
+        # Its fields are unknown here, and a wrong guess would silently drop a setting or an argument.
+        raise TypeError(
+            f"{min(names)!r} may be a setting of the job or a field of {task.name}: "
+            "give the fields as one dict"
+        )
+    return cast("JobOptions", {name: kwargs.pop(name) for name in names})
