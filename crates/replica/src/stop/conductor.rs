@@ -133,8 +133,10 @@ impl Conductor {
     fn hear(&mut self, (address, order, answer): Called) {
         let (mut is_ours, mut has_exited) = (false, false);
         if let Ok(report) = &answer {
-            if report.is_up_to_date() {
-                self.cluster = self.cluster.or(report.cluster);
+            if report.is_up_to_date() && self.cluster.is_none() && report.cluster.is_some() {
+                self.cluster = report.cluster;
+                // Nothing could tell whose the earlier answers were, so those replicas are awaited again.
+                self.replicas.values_mut().for_each(|it| _ = it.answer.take_if(|it| it.is_ok()));
             }
             // A spare has no state, and so names no cluster.
             is_ours =
@@ -243,10 +245,24 @@ impl Conductor {
         })
     }
 
+    /// A seat needs as much as its leader, since it catches up before it saves. One that does not
+    /// answer may be starting, on the disk that the others of its host have.
     fn bytes_needed_on(&self, file_system: &(String, u64)) -> u64 {
-        let spaces = self.reports().filter_map(|(it, _)| Some((&it.address, it.space()?)));
-        let sharers = BTreeMap::from_iter(spaces.filter(|(_, it)| it.file_system == *file_system));
-        sharers.values().map(|it| it.needed_bytes).sum()
+        let spaces = || self.reports().filter_map(|(it, _)| Some((it, it.space()?)));
+        let sharers = spaces().filter(|(_, space)| space.file_system == *file_system);
+        let mut needs =
+            BTreeMap::from_iter(sharers.map(|(it, space)| (&it.address, space.needed_bytes)));
+        let host = |address: &Address| address.rsplit_once(':').map(|it| it.0.to_owned());
+        for (leader, space) in spaces().filter(|(it, _)| it.is_up_to_date()) {
+            for seat in &leader.seats {
+                let is_silent = self.reports().all(|(it, _)| it.address != *seat);
+                if needs.keys().any(|it| *it == seat || is_silent && host(it) == host(seat)) {
+                    let need = needs.entry(seat).or_default();
+                    *need = space.needed_bytes.max(*need);
+                }
+            }
+        }
+        needs.values().sum()
     }
 
     /// Whether every address has been tried, and nothing answers at any.
@@ -356,4 +372,71 @@ fn a_majority_that_is_saving_gets_time_by_its_state_and_not_without_limit() {
     let runtime = turns::runtime().unwrap();
     let _inside = runtime.enter();
     assert!(is_awaited(1 << 20, 1) && is_awaited(1 << 30, 40) && !is_awaited(1 << 20, 40));
+}
+
+#[cfg(test)]
+mod room_tests {
+    use allback_protocol::message::BankInfo;
+
+    use super::*;
+
+    const SEATS: [&str; 3] = ["host:1", "host:2", "host:3"];
+
+    /// What the stop says after these answers of replicas on one disk with 5 MiB free. The first seat leads.
+    fn obstacle(answers: &[(usize, Option<u64>)]) -> Option<String> {
+        // It never runs, so nothing is dialed.
+        let runtime = turns::runtime().unwrap();
+        let _inside = runtime.enter();
+        let mut conductor = Conductor::new(None, Security::default(), PATIENCE);
+        let (seats, bank) = (Vec::from(SEATS.map(Address::from)), BankId::FIRST);
+        seats.iter().for_each(|it| conductor.meet(it));
+        for &(seat, needed_mib) in answers {
+            let report = needed_mib.map(|mib| Report {
+                cluster: Some(ClusterId(1)),
+                bank,
+                address: seats[seat].clone(),
+                directory: vec![BankInfo {
+                    id: bank,
+                    nonce: 1,
+                    version: 0,
+                    replicas: seats.clone(),
+                }],
+                seats: seats.clone(),
+                stage: Stage::Running {
+                    leads: seat == 0,
+                    space: Space {
+                        file_system: Default::default(),
+                        needed_bytes: mib << 20,
+                        free_bytes: 5 << 20,
+                    },
+                },
+            });
+            conductor.hear((seats[seat].clone(), Order::Report, report.ok_or(NetError::Closed)));
+        }
+        conductor.obstacle()
+    }
+
+    fn lacks_room(answers: &[(usize, Option<u64>)]) -> bool {
+        obstacle(answers).is_some_and(|it| it.contains("needs 1 MiB more"))
+    }
+
+    #[test]
+    fn followers_count_whether_they_answer_before_their_leader_or_after() {
+        for order in [[0, 1, 2], [1, 0, 2], [1, 2, 0]] {
+            let once = |mib| order.map(|seat| (seat, Some(mib)));
+            assert!(obstacle(&once(2)).is_some(), "{order:?}");
+            assert!(lacks_room(&[once(2), once(2)].concat()), "{order:?}");
+            assert_eq!(obstacle(&[once(1), once(1)].concat()), None);
+        }
+    }
+
+    #[test]
+    fn a_follower_that_is_behind_will_save_as_much_as_its_leader() {
+        assert!(lacks_room(&[(0, Some(2)), (1, Some(0)), (2, Some(0))]));
+    }
+
+    #[test]
+    fn a_replica_that_does_not_answer_yet_may_share_the_disk_of_its_host() {
+        assert!(lacks_room(&[(0, Some(2)), (1, Some(2)), (2, None)]));
+    }
 }
