@@ -414,7 +414,7 @@ Each says what happened, what found it, and what fixed it.
 - [A fleet that 6b514bc1 had stopped in part needed its backup](half-upgraded-fleet-needed-its-backup.md).
 - [Damage to the ends of most logs could roll a bank back unnoticed](damaged-ends-rolled-a-bank-back.md).
 - [A majority whose disks had recovered waited for one that stayed slow](recovered-majority-waited-for-a-slow-disk.md).
-- [A spare that lagged never got the seat of a replica with notice](lagging-spare-outlasted-the-notice.md), and a fix that we undid.
+- [A spare that lagged never got the seat of a replica with notice](lagging-spare-outlasted-the-notice.md).
 - [A replica was called healthy before it had checked its files](unchecked-replica-was-called-healthy.md).
 - [A task that killed its process group killed the banks of its `up`](task-killed-the-banks-of-its-up.md).
 - [A long `--join` file was cut in silence](long-join-file-was-cut.md).

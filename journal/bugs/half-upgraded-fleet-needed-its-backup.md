@@ -11,3 +11,6 @@
 **Cost.** A small module. Still earlier releases are not covered.
 
 **Test.** `what_a_replica_of_that_release_has_said_is_understood` has answers that were recorded from it. The whole recovery was run by hand, since the tests have no build of that release.
+
+**Those earlier releases lose nothing by it.** The new release refuses the folders of the bank that was not stopped, and changes none. The banks that run cannot close an account that has credit there, so they give no wrong verdict.
+What is missing is a way to stop that one bank, and a build of the old release with `stop --bank` would be one. Only a fleet whose `stop` had failed is in that state, and the manual has it repeat the `stop` before it upgrades.

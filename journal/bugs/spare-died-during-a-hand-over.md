@@ -15,6 +15,9 @@ A leader now appends the end only once most new seats have the start. Until then
 **What is left.** New seats that may know of the end's commit could be serving behind a cut, so no rule lets the old ones go on. From then on the spare's loss is that of a seat, even if the old replica has yet to exit.
 The bank also still waits for the spare if the leader that appended the end dies too, or if most old seats lose their votes.
 
+That is a wait, and neither a loss nor a wrong answer: the bank goes on when the spares return. No rule can end it sooner. The old seats that are left see the same if the leader has committed the end,
+and now confirms jobs with those spares behind a cut. After a power loss they cannot know that either. If those machines never return, most of the bank's seats have lost their disks, which P7 does not cover.
+
 **Cost.** A round trip more for a change of most seats. A spare that is silent for a second during one has to begin it again.
 
 **Tests.** `the_only_seat_stays_if_its_spare_fails_…` and the two after it in `crates/consensus/tests/notice.rs`, and `models/tests/take_back.rs`.

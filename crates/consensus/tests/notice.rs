@@ -188,6 +188,35 @@ fn a_seat_is_not_handed_to_a_spare_that_lags() {
 }
 
 #[test]
+fn spares_that_go_on_lagging_get_the_seats_in_the_end() {
+    for seed in 0..20 {
+        let (seats, count) = [(3, 2), (1, 1)][seed as usize % 2];
+        let mut cluster = healthy(seed, seats, count);
+        (seats..seats + count).for_each(|n| cluster.consensus(n).set_behind(true));
+        dismiss(&mut cluster, &Vec::from_iter(0..count), ms(6000));
+        assert_eq!(holders(&cluster), Vec::from_iter(count..seats + count));
+        cluster.expect_progress(ms(3000));
+    }
+}
+
+#[test]
+fn a_lagging_spare_whose_disk_hangs_before_its_turn_leaves_the_bank_to_the_old_seats() {
+    for seed in 0..40 {
+        let (seats, count) = [(3, 2), (1, 1)][seed as usize % 2];
+        let (mut cluster, spares) = (healthy(seed, seats, count), seats..seats + count);
+        spares.clone().for_each(|n| cluster.consensus(n).set_behind(true));
+        (0..count).for_each(|n| cluster.consensus(n).give_notice());
+        cluster.run(ms(400 + 100 * seed));
+        spares.for_each(|n| cluster.machines[n].sync_time = ms(1_000_000));
+        assert_eq!(take_away_next(&mut cluster, ms(15_000)), None, "seed {seed}");
+        for _ in 0..10 {
+            cluster.expect_progress(ms(1000));
+            cluster.run(ms(2000));
+        }
+    }
+}
+
+#[test]
 fn a_spare_that_knows_nobody_finds_its_bank_by_a_hint() {
     let mut cluster = healthy(1, 3, 0);
     cluster.machines.push(Default::default());

@@ -44,6 +44,8 @@ pub struct Seats {
     keep_up_to: u64,
     /// What that will be next, and from when on.
     next_keep_up_to: (Time, u64),
+    /// An entry that was made once a seat was about to go. A spare that lags must save it, to show that its disk has not hung.
+    probe: Option<u64>,
     reported: Vec<ReplicaStatus>,
     /// The last [`Output::Seats`].
     addresses: Vec<Address>,
@@ -57,6 +59,7 @@ impl Seats {
         (self.keep_up_to, self.next_keep_up_to) = (applied, (now, applied));
         self.reported.clear();
         self.sound_at.clear();
+        self.probe = None;
     }
 
     /// What to put out, if `leader` has other seats than the last.
@@ -164,6 +167,7 @@ impl Consensus {
         if self.node.raft.has_pending_conf() {
             return;
         }
+        self.probe_spares();
         let (next, _) = self.next_configuration();
         if next != self.configuration && next.is_valid() {
             let addresses = |side: &[Replica]| side.iter().map(|r| r.address.clone()).collect();
@@ -180,6 +184,16 @@ impl Consensus {
             if self.configuration.is_joint() {
                 self.take_back.own_end = Some(self.last());
             }
+        }
+    }
+
+    fn probe_spares(&mut self) {
+        if !self.configuration.voters.iter().any(|it| self.is_about_to_go(it)) {
+            self.seats.probe = None;
+        } else if self.seats.probe.is_none() && self.hand_over.is_none() {
+            self.seats.probe = Some(self.last().index + 1);
+            let (position, data) = Default::default();
+            self.append(Entry { position, is_configuration: false, data });
         }
     }
 
@@ -278,7 +292,11 @@ impl Consensus {
             // A vote that works is not given up for one that lags, which would cost the bank its slack.
             let keeps_up = self.has_log(&successor, self.seats.keep_up_to)
                 && self.peers.at(&successor.address).is_some_and(|it| self.is_healthy(it));
-            if self.has_log(&successor, self.seats.changed_at) && (keeps_up || !votes(&seat)) {
+            // But a slow vote is better than one that is about to go.
+            let is_urgent = !votes(&seat)
+                || self.is_about_to_go(&holders[seat])
+                    && self.seats.probe.is_some_and(|it| self.has_log(&successor, it));
+            if self.has_log(&successor, self.seats.changed_at) && (keeps_up || is_urgent) {
                 next.outgoing.clone_from(&holders);
                 next.voters[seat] = successor;
             } else {
@@ -290,6 +308,14 @@ impl Consensus {
         next.learners.sort_by_key(|learner| learner.id);
         next.learners.dedup();
         (next, planned)
+    }
+
+    /// Whether it has had notice for so long that a rival of its successor has had its chance too.
+    fn is_about_to_go(&self, holder: &Replica) -> bool {
+        let patience = self.config.settings.replace_after * 3 / 2;
+        let sound_at = self.seats.sound_at.get(&holder.address);
+        self.peers.at(&holder.address).is_some_and(|it| it.has_notice)
+            && sound_at.is_some_and(|&(at, _)| self.clock.now >= at + patience)
     }
 
     /// Who is to catch up for a seat, the best first. One that is slow gets a rival and is not turned out,
