@@ -6,8 +6,11 @@
 
 **Fix.** While a bank refuses jobs, it refuses new pins. A pin can still be read, replaced or removed. Tasks' tables are not refused, since that would fail jobs that do not grow.
 
-**Still open** for clients' tables. To refuse those too was undone: a tester showed that it refused a repeated `submit` of a job that exists, since that puts its program first.
+**Clients' tables.** To refuse all of those too was undone: a tester showed that it refused a repeated `submit` of a job that exists, since that puts its program first.
+Now they are refused once all clients together keep 10,000 references at that bank, which we estimate at a few megabytes of the 64 MiB that are kept free. Reading is never refused.
 
-**Cost.** `pin` can be refused for room.
+**Still open.** A table that contains others lives at their bank, but only the client's own bank refuses it. That is bounded by the limit of 16 million references. A replica whose disk fills stops, and has confirmed nothing that it has not saved.
 
-**Test.** `a_bank_without_room_refuses_new_pins_but_no_tables`.
+**Cost.** `pin` and `put` can be refused for room, and so can a repeated `submit` with a program beside 10,000 tables.
+
+**Tests.** `a_bank_without_room_refuses_new_pins_but_no_tables`, and `a_bank_without_room_gives_clients_a_few_tables_and_tasks_any_number`.

@@ -45,6 +45,9 @@ pub const MAX_PINS: usize = 100_000;
 pub const MAX_KEPT_TABLES: usize = 1_000_000;
 /// Once all clients keep so many references at one bank, in their hands or inside tables, they get no more.
 pub const MAX_CLIENTS_REFERENCES: usize = 16_000_000;
+/// While a bank refuses jobs for lack of room, clients that keep so many get no new table. A repeated `submit`
+/// puts its program before it finds its job, so a few must fit.
+pub const MAX_CLIENTS_REFERENCES_WITHOUT_ROOM: usize = 10_000;
 /// The tables that tasks have put may always contain so many references at one bank, and never twice as many.
 pub const MAX_TASKS_REFERENCES: usize = 16_000_000;
 /// About the memory that each of those takes, with its table. So much of a clean-up task counts as one.

@@ -519,6 +519,24 @@ fn a_bank_without_room_refuses_new_pins_but_no_tables() {
 }
 
 #[test]
+fn a_bank_without_room_gives_clients_a_few_tables_and_tasks_any_number() {
+    let few = allback_protocol::limits::MAX_CLIENTS_REFERENCES_WITHOUT_ROOM;
+    let mut story = Story::new(Rules::default());
+    story.apply(Command::RefuseJobs(true));
+    assert_eq!(story.open_tables(3 * few).len(), 3 * few);
+
+    let worker = story.bank.identities.live[&story.worker].profile.clone();
+    story.apply(Command::Join(Profile { nonce: 2, slots: 0, ..worker }));
+    story.worker.serial += 1;
+    let tables = story.open_tables(3 * few);
+    assert!((few..few + MAX_REQUESTS).contains(&tables.len()), "{}", tables.len());
+    assert_eq!(story.ask([Request::OpenTable]), [over(Limit::Room)]);
+    assert!(!matches!(story.ask([Request::KeepReferences(tables[0])])[..], [Reply::Refused(_)]));
+    story.apply(Command::RefuseJobs(false));
+    assert_eq!(story.open_tables(1).len(), 1);
+}
+
+#[test]
 fn one_table_too_many_is_refused_until_another_is_dropped() {
     let mut story = Story::new(Rules::default());
     let tables = story.open_tables(MAX_KEPT_TABLES + 1);

@@ -3,7 +3,9 @@
 use allback_credit::Share;
 use allback_protocol::commit::{Refusal, Reply, Request};
 use allback_protocol::credential::Role;
-use allback_protocol::limits::{Limit, MAX_KEPT_TABLES, PAGE_BYTES};
+use allback_protocol::limits::{
+    Limit, MAX_CLIENTS_REFERENCES_WITHOUT_ROOM, MAX_KEPT_TABLES, PAGE_BYTES,
+};
 use allback_protocol::names::{Matter, Name};
 use allback_protocol::nesting::Extent;
 use allback_protocol::settings::{JobOptions, JobSettings};
@@ -25,7 +27,10 @@ impl Bank {
         let (mut replies, mut room) = (Vec::new(), PAGE_BYTES);
         // One commit can add only so much, so once is often enough to look.
         let is_client = self.identities.committing(worker).profile.is_client();
-        let clients_are_full = is_client && !requests.is_empty() && self.clients_are_full();
+        let kept = (is_client && !requests.is_empty()).then(|| self.clients_references());
+        let clients_are_full = kept.is_some_and(|it| it >= self.rules.clients_references);
+        let lacks_room = self.jobs.are_refused
+            && kept.is_some_and(|it| it >= MAX_CLIENTS_REFERENCES_WITHOUT_ROOM);
         for request in requests {
             let identity = self.identities.committing(worker);
             let here = Envelope { home: self.id, made_by: u64::MAX, call: 0 };
@@ -42,6 +47,8 @@ impl Bank {
                 Reply::Refused(Refusal::OverLimit(Limit::KeptTables))
             } else if is_for_more && clients_are_full {
                 Reply::Refused(Refusal::OverLimit(Limit::ClientsReferences))
+            } else if is_for_more && lacks_room && makes_a_table(&request) {
+                Reply::Refused(Refusal::OverLimit(Limit::Room))
             } else {
                 self.reply(worker, envelope, request).unwrap_or_else(Reply::Refused)
             };
@@ -60,10 +67,10 @@ impl Bank {
     }
 
     /// Each client has a limit, but it could join many times, or hide its references inside tables.
-    fn clients_are_full(&self) -> bool {
+    fn clients_references(&self) -> usize {
         let clients = self.identities.live.values().filter(|it| it.profile.is_client());
         let kept: usize = clients.map(|it| it.handles.len() + it.remote_calls.fetched()).sum();
-        kept + self.contents.of_clients() >= self.rules.clients_references
+        kept + self.contents.of_clients()
     }
 
     fn reply(
@@ -357,4 +364,8 @@ fn is_for_more(identity: &Identity, request: &Request) -> bool {
         | Request::KeepOutput { .. } => true,
         _ => false,
     }
+}
+
+fn makes_a_table(request: &Request) -> bool {
+    matches!(request, Request::OpenTable | Request::OpenTableWith(_) | Request::ReserveIds { .. })
 }
