@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 
 use crate::exit::Exit;
-use crate::local::{note_origin, replica_folders};
+use crate::local::{is_link_to_keys, note_origin, replica_folders};
 use crate::output::{Output, note};
 
 /// Where in the new folder the copy is made. Nothing in it can be mistaken for a finished restore.
@@ -117,7 +117,10 @@ fn copy(from: &Path, to: &Path, restoration: Restoration, restored: &mut Restore
         let entry = entry?;
         let (from, to) = (entry.path(), to.join(entry.file_name()));
         let kind = entry.file_type()?;
-        if kind.is_symlink() {
+        if is_link_to_keys(&from) {
+            // If it leads nowhere, `up` says what to do.
+            std::os::unix::fs::symlink(fs::read_link(&from)?, to)?;
+        } else if kind.is_symlink() {
             // A task may have made it, so as to get a copy of a file that it cannot read.
             note(format!("Left out {from:?}, which is a link."));
             restored.missing.push(from);

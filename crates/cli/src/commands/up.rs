@@ -1,7 +1,7 @@
 //! `allback up`.
 
 use std::ffi::OsString;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 
 use crate::exit::Exit;
 use crate::interrupt::Interrupts;
-use crate::local::{self, Cluster, Owner, Role};
+use crate::local::{self, Cluster, Owner, Role, Seal};
 use crate::output::Output;
 use crate::slurm::{self, Allocations, Workers};
 
@@ -25,7 +25,7 @@ pub struct Args {
     // was not measured. Off, since a cluster on loopback then needs no credentials; one that runs
     // its callers' code gets them anyway. Turn it on if the machine is shared. See
     // journal/bugs/local-cluster-without-credentials.md.
-    /// Make credentials in the folder, and use TLS
+    /// Make credentials, and use TLS
     #[arg(long, env = "ALLBACK_TLS")]
     tls: bool,
     // Gains: nodes are held only while tasks wait. That was not measured on a real site's queue.
@@ -95,7 +95,12 @@ fn allocate(
     local: &local::Options,
     slurm: &slurm::Options,
 ) -> Result<Allocations> {
+    let (options, secrets) = (cluster.client_options(), cluster.secrets());
+    let seal = |dir: &Path| Seal::put_on(dir).map(|it| it.to_string());
+    let seals = secrets.first().map(|keys| (seal(keys), seal(&cluster.dir))).unzip();
     let variables = [
+        ("ALLBACK_SEAL_OF_KEYS", seals.0.transpose()?),
+        ("ALLBACK_SEAL", seals.1.transpose()?),
         ("ALLBACK_ALLOW_PROGRAMS", Some(local.allow_programs.to_string())),
         ("ALLBACK_SLOTS", local.slots.map(|slots| slots.to_string())),
         ("ALLBACK_MEMORY_BUDGET", local.memory_budget.map(|size| size.0.to_string())),
@@ -103,7 +108,6 @@ fn allocate(
         ("ALLBACK_TRUST_CACHE_DISK", Some(local.trust_cache_disk.to_string())),
     ];
     let variables = variables.into_iter().filter_map(|(name, it)| Some((name, it?))).collect();
-    let (options, secrets) = (cluster.client_options(), cluster.secrets());
     let workers = Workers { cluster: &options, program: &local.program, variables, secrets };
     Allocations::new(&cluster.dir, slurm, workers)
 }

@@ -1,4 +1,5 @@
-//! Finds the backups of a local cluster's folder, which have its keys too.
+//! Finds the backups of a local cluster's folder, which have its banks' logs, and its keys if they
+//! are from before those had [a folder of their own](super::keys), or if links were followed.
 //!
 //! It looks beside the folder, and at and beside every backup that the folder was restored from.
 
@@ -37,7 +38,8 @@ pub fn secrets_in_copies(dir: &Path) -> Vec<PathBuf> {
     let secrets = |copy: PathBuf| {
         replica_folders(&copy).unwrap_or_default().into_keys().chain([copy.join("credentials")])
     };
-    neighbours.into_iter().filter(is_copy).flat_map(secrets).filter(|it| it.is_dir()).collect()
+    let is_in_the_copy = |it: &PathBuf| it.is_dir() && !super::is_link_to_keys(it);
+    neighbours.into_iter().filter(is_copy).flat_map(secrets).filter(is_in_the_copy).collect()
 }
 
 /// With its owner, or another user could have a say in what is hidden.

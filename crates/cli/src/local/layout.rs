@@ -128,7 +128,7 @@ impl Layout {
     }
 }
 
-const FILE: &str = "layout.json";
+pub const FILE: &str = "layout.json";
 
 /// The cores that this process may use, given its affinity and its control group.
 pub fn cores() -> usize {

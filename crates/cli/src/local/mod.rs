@@ -3,12 +3,14 @@
 mod copies;
 mod folder;
 mod group;
+mod keys;
 mod layout;
 mod logs;
 mod machines;
 mod nodes;
 mod os;
 mod ports;
+mod seal;
 mod shield;
 mod stop;
 mod supervisor;
@@ -32,12 +34,14 @@ use serde::Serialize;
 pub use self::copies::note_origin;
 use self::folder::DESCRIPTION;
 pub use self::folder::Folder;
+pub use self::keys::is_link_to_keys;
 use self::layout::Layout;
 pub use self::layout::{Size, cores};
 use self::logs::LogCutter;
 pub use self::nodes::{Node, Role};
 pub use self::os::allow_many_files;
 use self::ports::Ports;
+pub use self::seal::Seal;
 pub use self::shield::Shield;
 pub use self::stop::{replica_folders, security_for_orders, stop_cluster};
 pub use self::supervisor::{Processes, Program, Supervisor, last_lines};
@@ -76,7 +80,10 @@ pub struct Options {
     /// Do not hide the cluster's keys and its banks' folders from tasks
     #[arg(long, env = "ALLBACK_TRUST_CLIENTS")]
     pub trust_clients: bool,
-    /// Whether TLS was asked for. The credentials are made in the cluster's folder.
+    /// Where a cluster with TLS makes the folder for its keys, which backups leave out [default: beside its own]
+    #[arg(long, env = "ALLBACK_KEYS_IN", value_name = "DIR")]
+    pub keys_in: Option<PathBuf>,
+    /// Whether TLS was asked for.
     #[arg(skip)]
     pub tls: bool,
     /// The name or address by which other machines reach the cluster. Without it, it is on loopback.
@@ -150,12 +157,23 @@ impl Owner {
     pub fn claim(dir: Option<&Path>, options: Options) -> Result<Owner> {
         allow_many_files();
         dir.filter(|dir| dir.is_dir()).map(stop::check_release).transpose()?;
-        let folder = Folder::claim(dir)?;
+        let (folder, is_kept) = (Folder::claim(dir)?, dir.is_some());
         let (dir, mut ports) = (folder.path.clone(), Ports::default());
-        let credentials = dir.join("credentials");
+        let credentials = dir.join(keys::CREDENTIALS);
         let mut layout = Layout::open(&dir, &options, &mut ports)?;
-        if options.needs_tls() {
-            provide_credentials(&credentials, options.tls)?;
+        if options.needs_tls() || layout.is_shared {
+            keys::provide(&dir, layout.is_shared)?;
+        }
+        if layout.is_shared
+            && is_kept
+            && let Some(keys) = keys::move_out(&dir, options.keys_in.as_deref())?
+        {
+            let older =
+                if layout.created > 0 { " Earlier backups may still have keys." } else { "" };
+            note(format_args!(
+                "The keys are in {}. Keep a copy where tasks cannot read it.{older}",
+                keys.display()
+            ));
         }
         nodes::create_banks(&mut layout, &dir)?;
         let supervisor = Supervisor::new()?;
@@ -183,38 +201,6 @@ impl Owner {
     pub fn cluster(&self) -> Cluster {
         self.cluster.clone()
     }
-}
-
-/// Makes a cluster's credentials, unless it has some that will do.
-///
-/// Until they are asked for, tasks can read them all. So there is then none that lets another send tasks without
-/// the owner's powers, and no key to make one. Those that are shared later have a new authority.
-fn provide_credentials(dir: &Path, are_shared: bool) -> Result<()> {
-    const UNSHARED: &str = "for-the-owner-alone";
-    let unfinished = dir.with_extension("new");
-    // The note names its authority, since the owner may have put others in their place.
-    let note = |dir: &Path| {
-        let why =
-            "Tasks can read these. For credentials to give to others, run `allback up --tls`.";
-        fs::read_to_string(dir.join("operator/ca.pem")).map(|it| format!("{why}\n{it}"))
-    };
-    let has_note = |note| fs::read_to_string(dir.join(UNSHARED)).is_ok_and(|it| it == note);
-    if are_shared && note(dir).is_ok_and(has_note) {
-        _ = fs::remove_dir_all(&unfinished);
-        fs::rename(dir, &unfinished)?;
-    }
-    if !dir.exists() {
-        // They appear whole or not at all, since the next start takes what it finds.
-        _ = fs::remove_dir_all(&unfinished);
-        allback_net::make_credentials(&unfinished)?;
-        if !are_shared {
-            fs::remove_file(unfinished.join("ca.key"))?;
-            fs::remove_dir_all(unfinished.join("client"))?;
-            fs::write(unfinished.join(UNSHARED), note(&unfinished)?)?;
-        }
-        fs::rename(unfinished, dir)?;
-    }
-    Ok(())
 }
 
 impl Cluster {

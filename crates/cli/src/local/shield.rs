@@ -18,9 +18,11 @@ use std::sync::Arc;
 
 use allback::credential::Role;
 use anyhow::Context;
-use rustix::fs::{Mode, OFlags, fstat};
+use rustix::fs::{FileType, Mode, OFlags, fstat, openat};
 use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use super::seal::{self, Seal};
 
 /// A worker needs the first, and whoever can send it code has the powers of the others.
 const SHOWN: [Role; 3] = [Role::Worker, Role::Client, Role::Watcher];
@@ -37,6 +39,8 @@ pub struct Shield {
     /// The workers share one user namespace, since they open each other's cached tables through `/proc`.
     /// Where a machine allows none, root can still mount, and is kept out of all that has more privileges.
     users: Option<Arc<File>>,
+    /// Whether the last is the cluster's own folder. That shows what it had as the process started, and nothing newer.
+    has_top: bool,
 }
 
 /// What takes the place of a hidden folder. It is made ready before the fork.
@@ -46,27 +50,56 @@ struct Cover {
     pin: Option<(u64, u64)>,
     folders: Vec<CString>,
     files: Vec<(CString, Vec<u8>)>,
+    /// If it is the cluster's own folder, the names and paths of the entries that are shown as they are.
+    passed: Option<Vec<(CString, CString)>>,
 }
 
 impl Shield {
     /// Gives none if there is nothing to hide, and an error if this machine allows no namespaces.
     pub fn new(hidden: Vec<PathBuf>) -> anyhow::Result<Option<Shield>> {
         let Some(first) = hidden.first() else { return Ok(None) };
-        let pinned: Arc<[_]> = hidden.iter().map(|it| pin(it, first)).collect();
+        let pinned = hidden.iter().map(|it| pin(it, first)).collect();
+        Shield::with(&hidden, pinned, false).map(Some)
+    }
+
+    /// The same on a machine where nobody watches the cluster's folder, in which a replica's may be made anew at any time.
+    pub fn sealed(
+        mut hidden: Vec<PathBuf>,
+        keys: &Seal,
+        top: &Seal,
+    ) -> anyhow::Result<Option<Shield>> {
+        let (keys_folder, top_folder) = (keys.open()?, top.open()?);
+        // By way of the folder that has the seal, since it may have been moved just now.
+        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+        let pin = |path: &PathBuf| match path.strip_prefix(&top.dir) {
+            Ok(inside) => openat(&top_folder, inside, flags, Mode::empty()).ok(),
+            Err(_) => pin(path, &keys.dir),
+        };
+        let others = Vec::from_iter(hidden.iter().skip(1).map(pin));
+        let pinned = [Some(keys_folder)].into_iter().chain(others).chain([Some(top_folder)]);
+        hidden.push(top.dir.clone());
+        Shield::with(&hidden, pinned.collect(), true).map(Some)
+    }
+
+    fn with(
+        hidden: &[PathBuf],
+        pinned: Arc<[Option<OwnedFd>]>,
+        has_top: bool,
+    ) -> anyhow::Result<Shield> {
         let tried = |users| {
             let (shield, mut nothing) = (
-                Shield { hidden: hidden.clone(), pinned: pinned.clone(), users },
+                Shield { hidden: hidden.into(), pinned: pinned.clone(), users, has_top },
                 Command::new("sh"),
             );
             shield.apply(nothing.args(["-c", ""]))?;
             nothing.status().map(|_| shield)
         };
         let shield = user_namespace().and_then(|it| tried(Some(Arc::new(it))));
-        shield.or_else(|_| tried(None)).map(Some).with_context(|| {
+        shield.or_else(|_| tried(None)).with_context(|| {
             format!(
                 "any client's task could read the keys in {}, since this machine allows no namespace to hide them. \
                  If nobody but you gets a credential, pass --trust-clients to `allback up`",
-                first.display(),
+                hidden[0].display(),
             )
         })
     }
@@ -74,7 +107,8 @@ impl Shield {
     /// Has `command` start behind the shield, or not at all.
     pub fn apply(&self, command: &mut Command) -> io::Result<()> {
         let covers = self.covers()?;
-        let users = self.users.clone();
+        let (users, here) =
+            (self.users.clone(), c_path(&std::env::current_dir().unwrap_or_default())?);
         let enter = move || {
             allow_locking();
             // SAFETY: these calls read only the C string that they are given.
@@ -88,6 +122,10 @@ impl Shield {
                 check(libc::mount(null(), c"/".as_ptr(), null(), one_way, null()))?;
             }
             covers.iter().try_for_each(Cover::mount)?;
+            // A working directory stays beneath its cover.
+            if covers.iter().any(|cover| cover.path == here) {
+                rustix::process::chdir(here.as_c_str())?;
+            }
             CAPABILITIES.into_iter().try_for_each(|capability| {
                 // SAFETY: this prctl touches no memory.
                 check(unsafe { libc::prctl(libc::PR_CAPBSET_DROP, capability, 0, 0, 0) })
@@ -105,6 +143,7 @@ impl Shield {
         let paths: Vec<_> = paths.collect();
         let mut places = BTreeMap::from_iter(paths.iter().map(|it| (it.clone(), None)));
         let (mut keys, mut places_of_keys) = (paths[0].clone(), vec![paths[0].clone()]);
+        let mut tops = Vec::from_iter(paths.last().filter(|_| self.has_top).cloned());
         for (nth, folder) in self.pinned.iter().enumerate() {
             let Some(folder) = folder else { continue };
             let Some(about) = fstat(folder).ok().filter(|it| it.st_nlink > 0) else { continue };
@@ -115,6 +154,7 @@ impl Shield {
                 keys = link;
                 places_of_keys.push(path.clone());
             }
+            tops.extend((self.has_top && nth + 1 == paths.len()).then(|| path.clone()));
             // Two can have one path only if they are being moved about.
             if places.insert(path, Some(pin)).flatten().is_some_and(|other| other != pin) {
                 return Err(ErrorKind::ResourceBusy.into());
@@ -122,22 +162,26 @@ impl Shield {
         }
         let keys_at = |path| places_of_keys.contains(path).then_some(keys.as_path());
         // The innermost first, since a cover would hide it.
-        places.iter().rev().map(|(path, &pin)| Cover::of(path, pin, keys_at(path))).collect()
+        let covers = places.iter().rev().map(|(path, &pin)| {
+            let passed = tops.contains(path).then(|| open_entries(path));
+            Ok(Cover { passed, ..Cover::of(path, pin, keys_at(path))? })
+        });
+        covers.collect()
     }
 }
 
 impl Cover {
     /// It has copies of the [`SHOWN`] credentials among `keys`.
     fn of(dir: &Path, pin: Option<(u64, u64)>, keys: Option<&Path>) -> io::Result<Cover> {
-        let name = |path: &Path| CString::new(path.as_os_str().as_bytes());
-        let mut cover = Cover { path: name(dir)?, pin, folders: Vec::new(), files: Vec::new() };
+        let mut cover =
+            Cover { path: c_path(dir)?, pin, folders: Vec::new(), files: Vec::new(), passed: None };
         let Some(keys) = keys else { return Ok(cover) };
         for role in SHOWN.map(Role::name) {
             let Ok(entries) = fs::read_dir(keys.join(role)) else { continue };
             let folder = dir.join(role);
-            cover.folders.push(name(&folder)?);
+            cover.folders.push(c_path(&folder)?);
             for file in entries.flatten().filter(|it| it.path().is_file()) {
-                cover.files.push((name(&folder.join(file.file_name()))?, fs::read(file.path())?));
+                cover.files.push((c_path(&folder.join(file.file_name()))?, fs::read(file.path())?));
             }
         }
         Ok(cover)
@@ -154,24 +198,77 @@ impl Cover {
         if self.pin.is_some_and(|pin| pin != (about.st_dev, about.st_ino)) {
             return Err(Errno::STALE.into());
         }
-        let mut target = [0; 32];
-        write!(&mut target[..], "/proc/self/fd/{}", folder.as_raw_fd())?;
+        let target = path_of(&folder)?;
         let (tmpfs, mode) = (c"tmpfs".as_ptr(), c"mode=700".as_ptr());
         // SAFETY: mount reads only the C strings that it is given, and `target` still ends with a zero.
         check(unsafe { libc::mount(tmpfs, target.as_ptr().cast(), tmpfs, 0, mode.cast()) })?;
         self.folders.iter().try_for_each(|it| rustix::fs::mkdir(it.as_c_str(), Mode::RWXU))?;
-        self.files.iter().try_for_each(|(path, bytes)| create(path)?.write_all(bytes))
+        self.files.iter().try_for_each(|(path, bytes)| create(path)?.write_all(bytes))?;
+        let Some(passed) = &self.passed else { return Ok(()) };
+        for (name, path) in passed {
+            match pass_through(&folder, name, path) {
+                // It has been deleted or replaced since it was listed.
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                other => other?,
+            }
+        }
+        // Otherwise a file that a task made here would vanish with its worker.
+        let flags = libc::MS_REMOUNT | libc::MS_BIND | libc::MS_RDONLY;
+        // SAFETY: mount reads only the C string that it is given.
+        check(unsafe { libc::mount(null(), self.path.as_ptr(), null(), flags, null()) })
     }
 }
 
-/// Holds on to a folder, unless it is a backup on another disk than the cluster's `keys`. That must be free to go.
-fn pin(folder: &Path, keys: &Path) -> Option<OwnedFd> {
-    let device = |path: &Path| rustix::fs::stat(path).ok().map(|it| it.st_dev);
-    let is_own = keys.parent().is_some_and(|cluster| folder.starts_with(cluster));
-    open_folder(folder).ok().filter(|_| is_own || device(folder) == device(keys))
+/// The names and paths of what is no secret in a cluster's folder. The keys have their own cover.
+fn open_entries(top: &Path) -> Vec<(CString, CString)> {
+    let is_secret = |name: &[u8]| name == seal::FILE.as_bytes() || name.starts_with(b"bank-");
+    let entries = fs::read_dir(top).into_iter().flatten().flatten();
+    let open = entries.filter(|it| !is_secret(it.file_name().as_bytes()));
+    open.filter_map(|it| c_path(it.file_name().as_ref()).ok().zip(c_path(&it.path()).ok()))
+        .collect()
 }
 
-fn open_folder(path: impl rustix::path::Arg) -> Result<OwnedFd, Errno> {
+/// Shows at `path` the entry of a covered `folder` that has this `name`.
+fn pass_through(folder: &OwnedFd, name: &CStr, path: &CStr) -> io::Result<()> {
+    let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let entry = openat(folder, name, flags, Mode::empty())?;
+    match FileType::from_raw_mode(fstat(&entry)?.st_mode) {
+        // If it were followed from beneath the cover, it could lead to any secret.
+        FileType::Symlink => {
+            let mut target = [0_u8; libc::PATH_MAX as usize + 1];
+            rustix::fs::readlinkat_raw(&entry, c"", &mut target[..libc::PATH_MAX as usize])?;
+            let target = CStr::from_bytes_until_nul(&target).or(Err(Errno::INVAL))?;
+            return Ok(rustix::fs::symlink(target, path)?);
+        }
+        FileType::Directory => rustix::fs::mkdir(path, Mode::RWXU)?,
+        _ => drop(create(path)?),
+    }
+    let (source, flags) = (path_of(&entry)?, libc::MS_BIND | libc::MS_REC);
+    // SAFETY: mount reads only the C strings that it is given, and `source` ends with a zero.
+    check(unsafe { libc::mount(source.as_ptr().cast(), path.as_ptr(), null(), flags, null()) })
+}
+
+/// A C string that names an open file. It takes no memory from the heap, since it is made after a fork.
+fn path_of(file: &OwnedFd) -> io::Result<[u8; 32]> {
+    let mut path = [0; 32];
+    write!(&mut path[..], "/proc/self/fd/{}", file.as_raw_fd())?;
+    Ok(path)
+}
+
+fn c_path(path: &Path) -> io::Result<CString> {
+    Ok(CString::new(path.as_os_str().as_bytes())?)
+}
+
+/// Holds on to a folder, unless it is a backup on another disk than the cluster's, which has `keys`. That must be free to go.
+fn pin(folder: &Path, keys: &Path) -> Option<OwnedFd> {
+    let device = |path: &Path| rustix::fs::stat(path).ok().map(|it| it.st_dev);
+    let cluster = keys.parent()?;
+    open_folder(folder)
+        .ok()
+        .filter(|_| folder.starts_with(cluster) || device(folder) == device(cluster))
+}
+
+pub(super) fn open_folder(path: impl rustix::path::Arg) -> Result<OwnedFd, Errno> {
     rustix::fs::open(path, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())
 }
 
@@ -283,4 +380,52 @@ fn a_process_starts_though_a_file_has_replaced_a_backup() {
     let mut nothing = Command::new("true");
     shield.apply(&mut nothing).unwrap();
     assert!(nothing.status().unwrap().success());
+}
+
+#[test]
+fn a_sealed_folder_shows_no_replica_that_comes_later_and_no_copy_passes_for_it() {
+    let top = tempfile::tempdir().unwrap();
+    let path = |name: &str| top.path().join(name);
+    let write = |name: &str, text: &str| {
+        fs::create_dir_all(path(name).parent().unwrap()).unwrap();
+        fs::write(path(name), text).unwrap();
+    };
+    write("keys/worker/node.key", "key ");
+    write("keys/ca.key", "secret ");
+    write("a/bank-0-0/log", "secret ");
+    write("a/logs/one", "log ");
+    write("a/notes", "notes ");
+    for (to, link) in [
+        ("../keys", "a/credentials"),
+        ("notes", "a/old"),
+        ("seal", "a/bait"),
+        ("bank-0-0", "a/more-bait"),
+    ] {
+        std::os::unix::fs::symlink(to, path(link)).unwrap();
+    }
+    if Shield::new(vec![path("a")]).is_err() {
+        return;
+    }
+    let seal = |dir| Seal::put_on(&path(dir)).unwrap().to_string().parse::<Seal>().unwrap();
+    let (keys, own) = (seal("a/credentials"), seal("a"));
+    let sealed = || Shield::sealed(vec![path("a/credentials"), path("a/bank-0-0")], &keys, &own);
+    let mut look = Command::new("sh");
+    look.args(["-c", "read -r _; cd $0; cat * */* */*/*; touch new || printf refused"]);
+    look.arg(path("a")).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
+    sealed().unwrap().unwrap().apply(&mut look).unwrap();
+    let task = look.spawn().unwrap();
+    fs::remove_dir_all(path("a/bank-0-0")).unwrap();
+    write("a/bank-0-0/log", "secret ");
+    let seen = String::from_utf8(task.wait_with_output().unwrap().stdout).unwrap();
+    assert_eq!(seen, "notes notes log key refused");
+
+    for folder in ["keys", "a"] {
+        fs::rename(path(folder), path("moved")).unwrap();
+        fs::create_dir(path(folder)).unwrap();
+        std::os::unix::fs::symlink(path("moved/seal"), path(folder).join("seal")).unwrap();
+        _ = std::os::unix::fs::symlink(path("keys"), path("a/credentials"));
+        assert!(sealed().is_err_and(|it| it.to_string().contains("has been moved")), "{folder}");
+        fs::remove_dir_all(path(folder)).unwrap();
+        fs::rename(path("moved"), path(folder)).unwrap();
+    }
 }

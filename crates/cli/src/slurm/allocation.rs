@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use super::queue::Id;
 use crate::exit::Exit;
 use crate::interrupt::Interrupts;
-use crate::local::{Program, Shield, Supervisor, allow_many_files, cores};
+use crate::local::{Program, Seal, Shield, Supervisor, allow_many_files, cores};
 
 const PROBE_EVERY: Duration = Duration::from_secs(2);
 /// Imports from a shared file system can take this long to fail.
@@ -27,6 +27,12 @@ pub struct Args {
     /// A folder that the workers must not see.
     #[arg(long)]
     hide: Vec<PathBuf>,
+    /// Proves that the first of those is the one that has the keys.
+    #[arg(long, env = "ALLBACK_SEAL_OF_KEYS", hide = true, requires = "seal")]
+    seal_of_keys: Option<Seal>,
+    /// The same for the cluster's folder.
+    #[arg(long, env = "ALLBACK_SEAL", hide = true, requires = "seal_of_keys")]
+    seal: Option<Seal>,
     #[arg(last = true, required = true)]
     program: Vec<OsString>,
 }
@@ -65,7 +71,8 @@ pub fn of_host(host: &str) -> Option<Id> {
 }
 
 /// They get no data folder: an allocation can end at any time, and must take no table with it.
-fn workers(Args { cluster, slurm, hide, program }: &Args, own: IpAddr) -> Result<Vec<Program>> {
+fn workers(args: &Args, own: IpAddr) -> Result<Vec<Program>> {
+    let Args { cluster, slurm, hide, seal_of_keys, seal, program } = args;
     let variable = |name| std::env::var(name).ok();
     let number = |name| variable(name)?.parse::<u64>().ok().filter(|&number| number > 0);
     let id = number("SLURM_JOB_ID").context("this is not a Slurm allocation")?;
@@ -91,7 +98,10 @@ fn workers(Args { cluster, slurm, hide, program }: &Args, own: IpAddr) -> Result
         ("ALLBACK_CACHE_DIR", std::env::var_os("TMPDIR")),
     ];
     env.extend(defaults.into_iter().filter(|(name, _)| variable(name).is_none()));
-    let shield = Shield::new(hide.clone())?;
+    let shield = match seal_of_keys.as_ref().zip(seal.as_ref()) {
+        Some((keys, top)) => Shield::sealed(hide.clone(), keys, top)?,
+        None => Shield::new(hide.clone())?,
+    };
     let worker = |n| Program {
         name: format!("worker-{n}"),
         command: program.clone(),

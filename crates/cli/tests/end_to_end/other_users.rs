@@ -177,6 +177,34 @@ fn a_task_that_moves_the_clusters_folder_and_kills_its_worker_still_reads_no_sec
 }
 
 #[test]
+fn a_backup_has_no_key_and_is_restored_with_the_old_authority_or_on_request_with_a_new_one() {
+    let turn = Turn::take();
+    let (dir, backup) = (turn.path("cluster"), turn.path("far/away"));
+    let authority = || {
+        let up = Up::new(&turn, &format!("{SMALL} --tls --allow-programs"));
+        signal(up.process.pid(), libc::SIGINT);
+        up.process.finish();
+        fs::read(dir.join("credentials/ca.pem")).unwrap()
+    };
+    // As an earlier release has left them.
+    allback_net::make_credentials(&dir.join("credentials")).unwrap();
+    let first = fs::read(dir.join("credentials/ca.pem")).unwrap();
+    assert!(authority() == first);
+    fs::create_dir(turn.path("far")).unwrap();
+    assert_eq!(run(Command::new("cp").arg("-a").args([&dir, &backup])).code, Some(0));
+    assert_eq!(run(Command::new("grep").args(["-rl", "PRIVATE KEY"]).arg(&backup)).stdout, "");
+
+    fs::remove_dir_all(&dir).unwrap();
+    assert_eq!(run(allback("restore --name one --dir").args([&dir, &backup])).code, Some(0));
+    assert!(authority() == first);
+
+    fs::remove_dir_all(dir.join("credentials").canonicalize().unwrap()).unwrap();
+    run(allback("up --tls --dir").arg(&dir)).assert_error("Put them back there");
+    fs::remove_file(dir.join("credentials")).unwrap();
+    assert!(authority() != first);
+}
+
+#[test]
 fn a_replicas_folder_that_is_deleted_and_made_anew_is_hidden_from_tasks_too() {
     expect_new_folder_hidden(|folder| fs::remove_dir_all(folder));
 }
