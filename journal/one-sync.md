@@ -1,6 +1,6 @@
 # One sync for a write
 
-This now holds [only for writes of over 125 ms](bugs/damaged-ends-rolled-a-bank-back.md).
+We tried this, and went back to [two syncs always](#two-syncs-always).
 
 ## The problem
 
@@ -37,7 +37,38 @@ The median time to a verdict in `bench latency`, with three replicas on 4 cores 
 | on a fast virtual disk | 0.87 to 0.97 ms | 0.87 to 0.91 ms |
 | so the disk costs | 0.5 ms | 0.2 ms |
 
+## Two syncs always
+
+That price was [a loss that nobody is told of](bugs/damaged-ends-rolled-a-bank-back.md), so the second sync came back: first for writes of under 125 ms, and then for all. The thread is gone, and a fast disk pays nothing new.
+
+The question was whether P5 bears writes of 500 ms. A first trial said so: with a leader and a worker killed together, the task ran again after 4.5 s, where it had taken 3.3 s.
+**That was too hopeful.** An end-to-end test of the same, with disks that turn slow just then and a worker that has just joined, took 6.3 s. It had two causes.
+
+| cause | remedy | that test, one run |
+|---|---|---|
+| A candidate allowed only for the writes that its disk had shown so far, and so could give up on votes that were being saved. | It always allows for two writes of 500 ms, while some disk is writing. | 5.5 s |
+| An election is three writes in a row. Only then did the 1.8 s begin that a worker gets to call after a cut. | What an election has waited for disks counts toward those, since a majority had answered before. A hello that waits at the new leader now renews its lease in full. | 3.4 s |
+
+Not built: to sync a record's note beside the next record saves at most one sync of waiting, for a second thread. To leave out the note for a vote would need a proof of its own.
+
+**What it costs** with every sync slowed to 240 ms, on real processes of one bank with three seats, in five runs each on a busy machine. d30d071b was optimised, and this build was not.
+
+| | d30d071b | two syncs |
+|---|---|---|
+| a leader and a worker are killed, until the rerun | 3.5 s | 3.0 to 3.5 s |
+| that rerun's end, until the verdict | 0.5 s | 1.8 to 1.9 s |
+| the same, if the task ends at once (one run) | 1.7 s | 2.9 s |
+
+The simulator draws each write's time from between a fifth of a limit and all of it. This is the longest time with neither a task nor a verdict, in 15 seeds each:
+
+| | writes of up to 250 ms | of up to 500 ms |
+|---|---|---|
+| every leader loses its power, with one bank; with three | 2.1 s; 2.0 s | 4.2 s; 3.3 s |
+| every replica does | 1.7 s; 1.4 s | 3.5 s; 3.0 s |
+
+So P5 holds at its floor, with less to spare. Real processes were not tried there with several banks, or under load.
+
 ## The floor
 
 Halving does not bring a verdict within 5 s if a sync takes 3 s, and nothing carries 1 MB over 0.25 MB/s three times in 5 s. So P5 counts a sync of over 250 ms, or a link of under 2 MB/s, as a fault that has not ended.
-`slow_disks.rs` and `slow_links.rs` among the end-to-end tests demand the right answer below that floor, and the 5 s just above it. In the simulator, with writes of up to 250 ms, a leader and a worker lose their power together, and the verdict is in time.
+`slow_disks.rs` and `slow_links.rs` among the end-to-end tests demand the right answer below that floor, and the 5 s just above it. In the simulator, with writes of up to 250 ms and of up to 500 ms, a leader and a worker lose their power together, and P5 holds.

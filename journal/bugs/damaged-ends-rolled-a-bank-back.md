@@ -6,11 +6,10 @@
 
 **Cause.** The note was synced by a thread, up to 0.1 s after the acknowledgement.
 
-**Fix.** It is synced first, unless the record itself took over 125 ms. Two syncs always would close the hole, but a write would then take 500 ms at P5's floor. P5 is promised there, and no promise covers damage to most disks.
+**First fix.** The note was synced first, unless the record itself took over 125 ms. With records of 150 ms, a power loss that zeroed the ends of all three logs still lost a confirmed job without a word.
 
-**Cost.** A second sync for each write: 0.19 ms a commit on a fast disk and 0.3 ms a verdict, as [measured when it went](../one-sync.md#what-it-gained).
+**Fix.** The note is always synced first. No write with one sync can close the hole: damage can undo any part of that sync, and so leave just what a tear would. A tear must not stop a bank, since any power loss may leave one on every disk.
 
-**Test.** `no_write_is_confirmed_before_the_note_of_its_end_is_synced`, and `quick_disks_confirm_nothing_before_the_end_of_the_log_is_noted`.
+**Cost.** [A second sync for each write](../one-sync.md#two-syncs-always).
 
-**What is left** has [a test](../../known/operator/damaged_ends_on_slow_disks.py). No write with one sync can close the hole: damage can undo any part of that sync, and so leave just what a tear would. A tear must not stop a bank, since any power loss may leave one on every disk.
-So it takes a second sync at P5's floor. We have not measured whether P5 would bear that.
+**Tests.** `no_write_is_confirmed_before_the_note_of_its_end_is_synced`, and `slow_disks_confirm_nothing_before_the_end_of_the_log_is_noted`, which fails with d30d071b.

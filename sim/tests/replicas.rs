@@ -79,6 +79,30 @@ fn with_syncs_of_up_to_250_ms_a_leader_and_a_worker_may_die_and_the_verdict_is_i
     }
 }
 
+/// A write is two syncs in a row, and the simulator draws the time of the whole.
+#[test]
+fn with_writes_of_up_to_500_ms_a_leader_and_a_worker_may_die_and_no_5_s_pass_idle() {
+    let mut worst = ms(0);
+    for seed in 0..100 {
+        let mut world = World::new(Shape { seed, ..Shape::default() });
+        world.run(ms(1000));
+        world.replicas(0).for_each(|replica| world.inject(Fault::SlowDisk(replica, ms(500))));
+        let task = world.task([Step::Work(ms(10))]);
+        world.submit(Mission::new(task));
+        world.run_until(|world| world.report().runs == 1);
+        world.inject(Fault::PowerOff(world.leader(0).unwrap()));
+        world.inject(Fault::PowerOff(world.worker(seed as usize % 2)));
+        while world.report().done == 0 {
+            let (since, runs) = (world.now(), world.report().runs);
+            world.run_until(|world| world.report().done == 1 || world.report().runs > runs);
+            worst = worst.max(world.now() - since);
+            assert!(worst <= ms(5000), "seed {seed}: {worst:?}");
+        }
+        world.settle();
+    }
+    println!("the longest wait was {worst:?}");
+}
+
 /// A task is running, and the second replica's backup is out of date.
 fn without_its_first_replica(seed: u64, spares: usize) -> World {
     let mut world = World::new(Shape { seed, spares, keeps_tokens: true, ..Shape::default() });

@@ -88,6 +88,8 @@ pub enum Output {
     Restore(Bytes, Vec<Blob>),
     /// Take a snapshot, and hand it to [`Consensus::handle_snapshot`] with this ticket.
     Snapshot(Ticket),
+    /// The [`Output::Lead`] that follows has waited so long for disks, since a majority first answered.
+    Elected(Duration),
     /// This replica leads, and every earlier entry has been applied. Each proposal made for this
     /// term is applied once and in order, unless [`Output::Follow`] comes first.
     Lead {

@@ -65,6 +65,7 @@ impl Bridge {
                 let ticket = ticket.with_blobs(server.blobs());
                 return Ok(Some(Request::Snapshot(ticket, server.snapshot().into())));
             }
+            Output::Elected(writing) => server.handle_elected(writing),
             Output::Lead { term, roll_call, lineage } => {
                 self.term = Some(term);
                 server.handle_role(Role::Leader { roll_call, lineage }, now);

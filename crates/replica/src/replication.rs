@@ -78,7 +78,6 @@ struct Driver {
     writes: std::sync::mpsc::Sender<Vec<Write>>,
     written: UnboundedReceiver<Result<usize, Error>>,
     /// For the disk thread.
-    has_other_seats: Arc<AtomicBool>,
     has_heard_a_leader: Arc<AtomicBool>,
     /// From the disk thread.
     is_checking: Arc<AtomicBool>,
@@ -155,8 +154,6 @@ impl Replication {
             ServersDoor { runtime: Handle::current(), callers: callers_out, calls: calls_out };
         let server = thread::current();
         let (dir, last_word) = (options.dir.clone(), outputs_out.clone());
-        let has_other_seats = Arc::new(AtomicBool::new(false));
-        let other_seats = has_other_seats.clone();
         let has_heard_a_leader = Arc::new(AtomicBool::new(false));
         let heard_a_leader = has_heard_a_leader.clone();
         let is_checking = Arc::new(AtomicBool::new(folder.as_ref().is_ok_and(Folder::is_checking)));
@@ -187,7 +184,6 @@ impl Replication {
                 unapplied_bytes,
                 writes,
                 written,
-                has_other_seats,
                 has_heard_a_leader,
                 is_checking,
                 seats,
@@ -213,7 +209,7 @@ impl Replication {
             };
             match opened {
                 Ok((folder, first)) => {
-                    write_all(folder, first, &writes_in, &written_out, &other_seats, &checking)
+                    write_all(folder, first, &writes_in, &written_out, &checking)
                 }
                 Err(error) => _ = written_out.send(Err(error)),
             }
@@ -337,7 +333,6 @@ impl Driver {
         // replace the entry that the old token names.
         self.token_file.as_mut().map_or(Ok(()), |file| file.store(self.consensus.token()))?;
         if !writes.is_empty() {
-            self.has_other_seats.store(self.consensus.seat_count() > 1, Relaxed);
             // If the disk thread has stopped, its error is on its way here.
             let _ = self.writes.send(writes);
         }
@@ -409,14 +404,12 @@ fn write_all(
     mut writes: Vec<Write>,
     queue: &std::sync::mpsc::Receiver<Vec<Write>>,
     written: &UnboundedSender<Result<usize, Error>>,
-    has_other_seats: &AtomicBool,
     is_checking: &AtomicBool,
 ) {
     let dir = folder.dir().to_owned();
     loop {
         writes.extend(queue.try_iter().flatten());
         let count = writes.len();
-        folder.set_other_seats(has_other_seats.load(Relaxed));
         let outcome = reading_blobs(&dir, || folder.write(writes)).map(|()| count);
         let failed = outcome.is_err();
         let is_news = count > 0 || failed;

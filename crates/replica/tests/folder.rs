@@ -209,33 +209,11 @@ fn a_flipped_bit_in_a_confirmed_record_is_never_skipped() {
 /// Otherwise a power loss could leave a confirmed record that the note does not cover.
 #[test]
 fn no_write_is_confirmed_before_the_note_of_its_end_is_synced() {
-    for has_other_seats in [false, true] {
-        let dir = tempdir().unwrap();
-        let (mut folder, _) = Folder::open(dir.path(), BANK).unwrap();
-        folder.set_other_seats(has_other_seats);
-        folder.set_slow_sync(if has_other_seats {
-            std::time::Duration::MAX
-        } else {
-            std::time::Duration::ZERO
-        });
-        fail_syncs_of_the_note(dir.path());
-        let error = folder.write([append(1, 10)]).unwrap_err();
-        assert!(error.to_string().contains(END), "{error}");
-    }
-}
-
-#[test]
-fn with_other_seats_a_slow_write_awaits_no_sync_of_the_note_and_one_that_fails_is_an_error_later() {
     let dir = tempdir().unwrap();
     let (mut folder, _) = Folder::open(dir.path(), BANK).unwrap();
-    folder.set_other_seats(true);
-    folder.set_slow_sync(std::time::Duration::ZERO);
     fail_syncs_of_the_note(dir.path());
-    let failed = (1..3000).find_map(|index| {
-        std::thread::sleep(std::time::Duration::from_millis(10));
-        Some((index, folder.write([append(index, 10)]).err()?.to_string()))
-    });
-    assert!(matches!(&failed, Some((2.., error)) if error.contains(END)), "{failed:?}");
+    let error = folder.write([append(1, 10)]).unwrap_err();
+    assert!(error.to_string().contains(END), "{error}");
 }
 
 fn fail_syncs_of_the_note(dir: &Path) {
@@ -371,7 +349,6 @@ fn assert_refused(dir: &Path) {
 /// Starts a segment, and gives each entry a record.
 fn fill(dir: &Path, indices: impl Iterator<Item = u64>, bytes: usize) {
     let (mut folder, found) = Folder::open(dir, BANK).unwrap();
-    folder.set_other_seats(true);
     if !found.is_blank() {
         folder.start_segment().unwrap();
     }

@@ -90,6 +90,8 @@ pub struct Server {
     ticked_at: Time,
     /// Since when it has known of no leader that lasted, and when it came to know of the last one.
     leaderless_since: Option<Time>,
+    /// How long the election that it has just won has waited for disks.
+    elected_in: Duration,
     led_since: Time,
     /// When it last came out of a pause that was as long as an outage.
     woke_at: Option<Time>,
@@ -217,6 +219,7 @@ impl Server {
             leader: None,
             ticked_at: Time::ZERO,
             leaderless_since: None,
+            elected_in: Duration::ZERO,
             led_since: Time::ZERO,
             woke_at: None,
         }
@@ -360,12 +363,18 @@ impl Server {
                 // To start each lease afresh would add all of it to a slow election.
                 let waited = now - self.leaderless_since.unwrap_or(now);
                 self.led_since = now;
-                let listened =
-                    waited.min(self.state.config.settings.lease.saturating_sub(LEAST_GRACE));
+                let grace = LEAST_GRACE.saturating_sub(std::mem::take(&mut self.elected_in));
+                let listened = waited.min(self.state.config.settings.lease.saturating_sub(grace));
                 self.leader = Some(Leader::new(&mut self.state, roll_call, listened, now));
             }
             Role::Leader { .. } => {}
         }
+    }
+
+    /// This replica is about to lead, and its election has waited so long for disks. No cut lasted into
+    /// that time, so it counts toward the time that workers get to call.
+    pub fn handle_elected(&mut self, writing: Duration) {
+        self.elected_in = writing;
     }
 
     /// The log has ended, since the cluster is being stopped.

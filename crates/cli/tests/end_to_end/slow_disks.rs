@@ -9,7 +9,7 @@ use allback::Client;
 use crate::harness::*;
 
 /// While the file `$SLOW` exists, a sync takes as many milliseconds as that says.
-/// If it goes on with a size, that holds only for files of that size.
+/// If it goes on with a size, that holds only for files of that size, and a third number for the others.
 const SLOW_SYNC: &str = r#"
 #include <stdio.h>
 #include <stdlib.h>
@@ -20,11 +20,13 @@ int fdatasync(int fd) {
     FILE *file;
     struct stat about;
     long size;
+    int others = 0;
     for (int waited = 0, ms = 1; waited < ms && (file = fopen(getenv("SLOW"), "re")); waited += 40) {
         if (fscanf(file, "%d", &ms) != 1) ms = 0;
         int is_other = fscanf(file, "%ld", &size) == 1 && !fstat(fd, &about) && about.st_size != size;
+        if (fscanf(file, "%d", &others) != 1) others = 0;
         fclose(file);
-        if (is_other) return 0;
+        if (is_other) return usleep(1000 * others);
         usleep(40000);
     }
     return syscall(SYS_fdatasync, fd);
@@ -51,21 +53,54 @@ fn with_syncs_just_under_250_ms_a_verdict_is_in_time() {
 }
 
 #[test]
+fn with_syncs_just_under_250_ms_a_verdict_is_in_time_after_a_leader_and_a_worker_have_died() {
+    let mut rig = Rig::new(&[3]);
+    let doomed = rig.worker(0);
+    let job = rig.client.submit_json("job", "gated", "0").unwrap();
+    rig.await_a_run_of("gated");
+    let _heir = rig.worker(0);
+    eventually("both have joined", || total(&rig.client, |it| it.workers.len() as u64) == 2);
+    let leader = rig.client.status().unwrap().banks[0].leader.clone().unwrap();
+    (0..3).for_each(|n| rig.slow(0, n, 240));
+    rig.replicas.retain(|(address, _)| *address != leader);
+    signal(doomed.pid(), libc::SIGKILL);
+    fs::remove_file(rig.turn.path("gated")).unwrap();
+    let killed = Instant::now();
+    rig.await_a_run_of("gated");
+    let (idle, began) = (killed.elapsed(), Instant::now());
+    fs::write(rig.turn.path("enough"), "").unwrap();
+    let status = done(&job);
+    println!("{idle:?} until the rerun, and {:?} from there to the verdict", began.elapsed());
+    assert_eq!((status.counters["lasts"], status.tally.finished), (1, 2));
+    assert!(idle.max(began.elapsed()) < Duration::from_secs(5));
+}
+
+#[test]
 fn with_syncs_of_three_seconds_a_job_goes_on_and_is_right() {
     time_to_end_with_syncs_of(3000);
 }
 
 #[test]
 fn quick_disks_confirm_nothing_before_the_end_of_the_log_is_noted() {
+    assert_nothing_is_confirmed_without_a_note(0);
+}
+
+#[test]
+fn slow_disks_confirm_nothing_before_the_end_of_the_log_is_noted() {
+    assert_nothing_is_confirmed_without_a_note(150);
+}
+
+fn assert_nothing_is_confirmed_without_a_note(record_ms: u64) {
     let rig = Rig::new(&[3]);
     let switches = [0, 1, 2].map(|n| rig.turn.path(&format!("slow-0-{n}")));
     let note = fs::metadata(rig.turn.path("bank-0-0/end-of-log")).unwrap();
-    switches.iter().for_each(|it| fs::write(it, format!("600000 {}", note.len())).unwrap());
+    let setting = format!("600000 {} {record_ms}", note.len());
+    switches.iter().for_each(|it| fs::write(it, &setting).unwrap());
     let client = rig.client.clone();
     let submitting = std::thread::spawn(move || {
         ["a", "b", "c"].map(|name| client.submit_json(name, "unknown", "0").unwrap().id())
     });
-    std::thread::sleep(Duration::from_secs(2));
+    std::thread::sleep(Duration::from_millis(2000 + 30 * record_ms));
     assert!(!submitting.is_finished(), "damage to those records would pass for a tear");
     switches.iter().for_each(|it| fs::remove_file(it).unwrap());
     submitting.join().unwrap();

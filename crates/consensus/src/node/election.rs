@@ -27,6 +27,8 @@ const MAX_DOUBLINGS: u32 = 16;
 /// It doubles only so often unless some disk is writing. Otherwise a bank that had a bad spell would
 /// sit out seconds after the spell was over.
 const IDLE_DOUBLINGS: u32 = 2;
+/// Two syncs of the slowest disk with which P5 holds. No election may fail for that, even at its first write.
+const SLOWEST_SOUND_WRITE: Duration = Duration::from_millis(500);
 
 /// How long a bank is without a leader before an operator is told why.
 const FIRST_COMPLAINT: Duration = Duration::from_secs(3);
@@ -62,6 +64,8 @@ pub struct Election {
     /// The term that `retry_at` was set in, and how many have begun since there was a leader.
     term: Term,
     terms_without_leader: u32,
+    /// The last term that began without a leader, and when.
+    began: (Term, Time),
     /// When a leader last knew each replica that has been slow of late to be behind, and where its own
     /// log ended then.
     behind_at: BTreeMap<Id, (Time, u64)>,
@@ -138,6 +142,7 @@ impl Consensus {
         if self.election.term != self.term() {
             self.election.term = self.term();
             self.election.terms_without_leader += 1;
+            self.election.began = (self.term(), now);
             self.wait_for_election();
         }
         // A vote is sent only once it is on disk, so one may still be coming.
@@ -158,6 +163,14 @@ impl Consensus {
         if is_due && !is_calling && may_stand && !self.has_fitter_rival() {
             self.stand();
         }
+    }
+
+    /// An election is three writes in a row: the candidate's, its voters', and the first entry. If it took
+    /// longer than this disk needs for those, the rest may have been a cut.
+    pub(super) fn time_spent_on_writes(&self) -> Duration {
+        let (term, began_at) = self.election.began;
+        let took = if term == self.term() { self.clock.now - began_at } else { Duration::ZERO };
+        took.min(3 * self.disk.took[1].min(SLOWEST_SOUND_WRITE))
     }
 
     /// Whether this leader's disk holds up what its followers have saved.
@@ -252,6 +265,6 @@ impl Consensus {
         self.election.retry_at = now + self.election.idle_wait;
         // The candidate writes, and then its voters do.
         self.election.latest_retry_at =
-            now + wait(doublings) + 2 * self.disk.patience(Duration::ZERO);
+            now + wait(doublings) + 2 * self.disk.patience(SLOWEST_SOUND_WRITE);
     }
 }

@@ -356,11 +356,6 @@ impl Consensus {
         self.configuration.is_voter(self.id())
     }
 
-    /// How many seats the bank has, or 0 if this replica does not know yet.
-    pub fn seat_count(&self) -> usize {
-        self.configuration.voters.len()
-    }
-
     /// Does everything that has become possible.
     fn advance(&mut self) {
         if !std::mem::take(&mut self.is_dirty) || self.diverged.is_some() {

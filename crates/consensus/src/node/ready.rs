@@ -82,6 +82,7 @@ impl Consensus {
                 self.agreement.take_office();
                 self.report_replicas();
                 let Configuration { roll_call, lineage, .. } = self.configuration;
+                self.outputs.push_back(Output::Elected(self.time_spent_on_writes()));
                 self.outputs.push_back(Output::Lead { term: *term, roll_call, lineage });
             }
             RaftRole::Follower(leader) => self.outputs.push_back(Output::Follow(leader.clone())),

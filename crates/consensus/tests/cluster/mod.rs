@@ -425,6 +425,7 @@ impl Cluster {
                 Output::Agreed(entries) => process.agreed = process.agreed.max(entries),
                 Output::Need(_) | Output::Seats(_) => {}
                 Output::Leaving(leaving) => process.leaving = Some(leaving),
+                Output::Elected(_) => {}
                 Output::Confirmed => process.confirmed += 1,
                 Output::Barrier(_) => unreachable!("none is proposed"),
                 Output::Checked => process.checked = Some(process.healthy_voters.clone()),

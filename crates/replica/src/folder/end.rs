@@ -3,28 +3,18 @@
 //! From inside, a log that has lost its newest file or its last records looks whole, and a last record
 //! that was damaged looks torn. The note is written after each record is durable, and before anyone is told so.
 //! It cannot share the record's sync: a note that got ahead of its record would make a tear look like damage.
-//!
-//! So a write takes a second sync. On a slow disk that is left to a thread, if the bank has other seats. If the power
-//! fails first, and those very records are damaged too, the disk is merely old, which the other seats make up for.
+//! So every write takes a second sync, however slow the disk is (journal/one-sync.md).
 
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, SyncSender};
-use std::thread;
-use std::time::Duration;
 
 use super::files::END;
 use crate::error::{At, Error};
 
 /// It fits in a sector, so no power loss leaves half of it.
 const BYTES: usize = 20;
-/// Two syncs that are slower than this would take over the 250 ms with which a verdict is still in time.
-pub const SLOW_SYNC: Duration = Duration::from_millis(125);
-/// The thread rests for this long after each sync, so that it takes little of the disk from the log.
-const REST: Duration = Duration::from_millis(100);
 
 /// A place in the log's files. The default is where a log without records ends.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,10 +25,7 @@ pub struct End {
 
 pub struct EndFile {
     path: PathBuf,
-    file: Arc<File>,
-    /// Asks the thread for a sync. Dropping it ends the thread.
-    wishes: SyncSender<()>,
-    failure: Receiver<io::Error>,
+    file: File,
 }
 
 impl EndFile {
@@ -47,30 +34,13 @@ impl EndFile {
         let path = dir.join(END);
         let file =
             File::options().write(true).create(true).truncate(false).open(&path).at(&path)?;
-        let ((wishes, wished), (failed, failure)) = (mpsc::sync_channel(1), mpsc::channel());
-        let file = Arc::new(file);
-        let same_file = Arc::clone(&file);
-        let sync = move || {
-            let sync_and_rest = |()| same_file.sync_data().map(|()| thread::sleep(REST));
-            wished.iter().try_for_each(sync_and_rest).or_else(|error| failed.send(error))
-        };
-        thread::Builder::new().name("end of log".into()).spawn(sync).map_err(Error::System)?;
-        let end_file = EndFile { path, file, wishes, failure };
+        let end_file = EndFile { path, file };
         end_file.note(end).map(|()| end_file)
     }
 
     /// Returns once the note is durable.
     pub fn note(&self, end: End) -> Result<(), Error> {
         self.file.write_all_at(&end.encode(), 0).and_then(|()| self.file.sync_data()).at(&self.path)
-    }
-
-    /// Returns once the note would outlast this process. It fails if an earlier sync has.
-    pub fn note_lazily(&self, end: End) -> Result<(), Error> {
-        self.failure.try_recv().map_or(Ok(()), Err).at(&self.path)?;
-        self.file.write_all_at(&end.encode(), 0).at(&self.path)?;
-        // A wish that is still waiting serves for this note too.
-        _ = self.wishes.try_send(());
-        Ok(())
     }
 }
 

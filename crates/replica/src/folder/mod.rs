@@ -22,7 +22,6 @@ use std::fs;
 use std::panic::{self, AssertUnwindSafe};
 use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
 
 use allback_consensus::{Append, Entry, Past, Saved, Snapshot, Write};
 use allback_protocol::BankId;
@@ -30,7 +29,7 @@ use allback_protocol::blob::DamagedBlob;
 
 pub(crate) use self::blobs::files_bytes as blob_files_bytes;
 pub use self::blobs::free_memory;
-use self::end::{End, EndFile, SLOW_SYNC};
+use self::end::{End, EndFile};
 pub(crate) use self::files::log_files_bytes;
 use self::files::{LOG, ReadError, SET_ASIDE, SNAPSHOT, file, lock, numbers, set_aside, sync_dir};
 pub(crate) use self::past::is_copy;
@@ -53,8 +52,6 @@ pub struct Folder {
     stored: Stored,
     segment: Segment,
     end: EndFile,
-    has_other_seats: bool,
-    slow_sync: Duration,
     /// Until it has been, the log is only what was made of the portable state, if there is one.
     is_written: bool,
     /// The number of each segment, and the highest index in it. The last is being written.
@@ -147,8 +144,6 @@ impl Folder {
             stored: saved.snapshot.as_ref().map(Stored::of).unwrap_or_default(),
             segment: Segment::open(&file(dir, LOG, number), number, end.bytes)?,
             end: end_file,
-            has_other_seats: false,
-            slow_sync: SLOW_SYNC,
             is_written: false,
             segments,
             chore: None,
@@ -259,16 +254,6 @@ impl Folder {
         self.start_chore()
     }
 
-    /// Says whether the bank has other seats, and so bears an old disk. A slow write then takes one sync and not two.
-    pub fn set_other_seats(&mut self, has_other_seats: bool) {
-        self.has_other_seats = has_other_seats;
-    }
-
-    /// Changes how long a write must take to count as slow.
-    pub fn set_slow_sync(&mut self, time: Duration) {
-        self.slow_sync = time;
-    }
-
     /// Goes on in a new file, as happens by itself whenever one is full.
     pub fn start_segment(&mut self) -> Result<(), Error> {
         let number = self.segment.number() + 1;
@@ -332,11 +317,8 @@ impl Folder {
         if self.segment.bytes() >= SEGMENT_BYTES {
             return self.start_segment();
         }
-        let began = Instant::now();
         self.segment.append(&self.record)?;
-        let end = End { segment: self.segment.number(), bytes: self.segment.bytes() };
-        let is_lazy = self.has_other_seats && began.elapsed() > self.slow_sync;
-        if is_lazy { self.end.note_lazily(end) } else { self.end.note(end) }?;
+        self.end.note(End { segment: self.segment.number(), bytes: self.segment.bytes() })?;
         note_last_index(&mut self.segments, &self.record.append);
         self.record.append.entries.clear();
         self.record.starts_afresh = false;
