@@ -51,13 +51,14 @@ All the decisions follow by subject.
 - [Sharing a channel](channels.md): jobs take turns, and large results go home before their run ends.
 - [One window](window.md) for each worker and job holds producers back, in place of six rules.
 - [The replica's log](replica-log.md): our own segments, against the libraries.
-- [One sync for a write](one-sync.md), and the floor under P5.
+- [One sync for a write](one-sync.md), why there are two again, and the floor under P5.
 - [Results in files](results-in-files.md): quick starts, few mappings, and memory that stays flat.
 - [A home at any bank](homes.md): shelves of names, joining without the first bank, and reads without the log.
 - [Removing a bank](removing-banks.md): an heir for its accounts, and a count that finds what was lost.
 - [What a bank must know before it confirms](written-off-banks.md): it may have been written off.
 - [Getting `scatter` over a million tasks a second](bank-speed.md): the allocator, and how far ahead workers are fed.
 - [A fan-out of ten million](fan-out.md): tasks that wait for long stay encoded.
+- [Keys apart from data](keys.md), so that no backup has them.
 - [Room](room.md): one account of a bank's bytes, and one order of responses to a full disk.
 - [A frontier on disk](spill.md): sorted runs, and credit that goes home unread.
 - [Holdings](holdings.md): one sum and a count for all that waits, so that a cancellation reads no task.

@@ -1,7 +1,7 @@
 # What a bank must know before it confirms
 
 **The problem.** A write-off gives a bank's names to others. If that bank still answers for them, one name means two jobs. Only other banks can tell it, but it must go on while the first bank is down.
-[Our first rule](bugs/written-off-bank-confirms.md) had a bank wait after an outage of 10 s, until any other let it in. It had four holes.
+[Our first rule](bugs/written-off-bank-confirms.md) had a bank wait after an outage of 10 s, until any other let it in. It had five holes.
 
 | hole | now |
 |---|---|
@@ -9,6 +9,7 @@
 | A [paused](bugs/paused-bank-missed-its-write-off.md) leader holds no election, so it noticed no outage. | Every replica looks at the clock before it acts. A leader then drops its links, on which old assurances may wait. |
 | A write-off took under 10 s, so it fitted into an outage that the bank overlooks. | It waits until the bank has been silent for 12 s. |
 | A bank that is cut off never stops. | One that misses the first bank and another is no home until it hears either. |
+| One that misses only the first went on for ever. | It has [a lease](#the-lease) of 10 minutes. |
 
 ## Options that we did not take
 
@@ -18,18 +19,36 @@
 | Call 2 s an outage, so that a write-off need not wait | One slow election during the first's outage would stop a bank. |
 | Wait after the order, before the command returns | Others can use the names meanwhile, and every write-off would wait. Now one that comes a minute after the failure does not. |
 | Go on while any other bank is heard | Two banks behind one cut hear each other. |
-| A lease from the first bank | It closes the last hole, and the first bank's outage then stops every other. |
+| A short lease from the first bank | Every outage of the first would stop every other bank. |
 
-## What cannot be fixed
+## The lease
 
-Cut all other banks off from the first and from the operator, and write them all off. Or let the first bank's machines die at the moment of that cut. Those banks, and a client that reaches only them, get the same messages at the same times in both cases.
-In the second they must answer, since only one bank is down. So they do in the first. And a write-off that waited for their word would never end for a bank that is really lost.
+Cut all other banks off from the first and from the operator, and write them all off. Or let the first bank's machines die at the moment of that cut. Those banks get the same messages in both cases, and in the second they must answer.
+With two banks, `wait` thus gave a lost job's result, and `submit` confirmed jobs that then vanished. We took that for a proof that nothing can be done. But it needs an outage without a bound.
 
-`known/operator/written_off_bank_confirms.py` shows it with two banks. A replica whose clock stands still while it is paused, as on a machine that is suspended, is in the same position: it sees the first bank vanish and nothing else.
+So a bank is a home for 10 minutes after the first bank's last word, and a write-off waits 11. The extra minute is for clocks whose rates differ, for words on their way, and for a deposed leader that has yet to notice.
+
+| which write-offs wait that long | |
+|---|---|
+| All | It is the simplest rule. But every loss of a bank would hold up its jobs for 11 minutes. |
+| The one that leaves the first bank alone | That was our plan, and it is wrong. A bank that is added after the cut is unknown behind it, so the lost bank still misses only the first. And a bank that was cut off later has a later lease. |
+| None if every address refuses connections | A firewall can do that, and the seats may have moved behind the cut. |
+| **Those without a witness** | A witness is another member that has traded with the lost bank, and has had no word from it for 12 s. The lost bank then misses two. Without a witness, every bank that could pass on a lease must have been silent for the 11 minutes. |
+
+Silence counts on the links of both sides, since a bank that still calls may still hear. `--replicas-are-stopped` skips the lease, on the operator's word.
+
+**An election must not prolong the lease.** The leader logs every 2 s how much is spent, and its successor takes off 20 s more. A time of day in the log would be simpler, but a successor whose clock is behind would gain by it.
+A bank that was down knows nothing of its lease, and gets what is left of that of the bank which lets it in.
+
+In the simulator, the write-off waits 12 to 15 s with a witness and 660 to 664 s without. Leaders behind the cut are killed meanwhile. They still answer after 5 minutes, and never once the wait is over.
+
+**What it trusts.** A replica whose clock stands still while it is paused, as on a machine that is suspended, sees the first bank vanish and nothing else. A sound replica sees the same in an outage.
+And the command looks before it orders. A bank that returns between those two steps, and is cut off again before the order reaches it, has a new lease. That is a round trip, unless the command is paused just then.
 
 ## What it costs
 
-- A write-off within 12 s of a failure, or of an election at the first bank, waits for the rest of them.
+- A write-off within 12 s of a failure, or of an election at the first bank, waits for the rest of them. Without a witness that is 11 minutes, which each such election starts anew.
+- After 10 minutes without the first bank, calls about all jobs and pins wait.
 - While the first bank and another are both down, calls about all jobs and pins wait. The jobs run on.
 - Banks that were all down or paused for 10 s wait for the first.
-- One message on each link between banks, and an entry every 2 s at each while the first is down. No stored format changes.
+- One message on each link between banks, and an entry every 2 s at each while the first is down. The stored state has one more optional field.

@@ -9,6 +9,7 @@ use allback_consensus::{
 };
 use allback_protocol::BankId;
 use allback_protocol::link::{Address, LinkEvent, Time};
+use allback_protocol::message::{Answer, Query};
 use allback_protocol::wait::Need;
 use allback_replica::{Bridge, Error};
 use fastrand::Rng;
@@ -72,6 +73,10 @@ impl Replica {
             callers: VecDeque::new(),
             syncing: None,
         }
+    }
+
+    pub fn answer(&mut self, query: &Query, outside: Time) -> Option<Answer> {
+        self.server.answer_at_once(query, outside - self.started)
     }
 
     /// Does all that is due. Says when more will be, or nothing if the process has halted.
@@ -197,6 +202,7 @@ impl Replica {
                 Output::Follow(_) | Output::Barrier(_) => self.leads = None,
                 Output::Replicas(_)
                 | Output::Checked
+                | Output::Elected(_)
                 | Output::Need(_)
                 | Output::Seats(_)
                 | Output::Leaving(_) => {}

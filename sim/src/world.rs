@@ -8,7 +8,9 @@ use allback_bank::{Rules, ServerConfig, Settings};
 use allback_consensus::{self as consensus, MemoryDisk, Saved};
 use allback_protocol::link::{Address, Time};
 use allback_protocol::loan::Datagram;
-use allback_protocol::membership::Removal;
+use allback_protocol::membership::{Removal, may_still_serve};
+use allback_protocol::message::{Answer, Query};
+use allback_protocol::names::Matter;
 use allback_protocol::{BankId, TableId};
 use fastrand::Rng;
 
@@ -298,6 +300,29 @@ impl World {
     /// Whether a bank has a leader that exchanges batches with the other banks.
     pub fn trades(&self, bank: u16) -> bool {
         self.leader(bank).and_then(|leader| self.replica(leader)).is_some_and(|r| r.server.trades())
+    }
+
+    /// Whether a bank's leader answers for the jobs whose home it is.
+    pub fn acts_as_home(&mut self, bank: u16) -> bool {
+        matches!(
+            self.ask(bank, &Query::Home(Matter::Jobs(BankId(bank)))),
+            Some(Answer::Position(_))
+        )
+    }
+
+    /// How long a write-off of `bank` would still wait, for an operator who reaches only these `others`.
+    pub fn write_off_waits(&mut self, bank: u16, others: &[u16]) -> Duration {
+        let said = others.iter().filter_map(|&by| match self.ask(by, &Query::Unheard)? {
+            Answer::Unheard(unheard) => Some((BankId(by), unheard)),
+            _ => None,
+        });
+        may_still_serve(BankId(bank), &said.collect())
+    }
+
+    fn ask(&mut self, bank: u16, query: &Query) -> Option<Answer> {
+        let (leader, now) = (self.leader(bank)?, self.now());
+        let Role::Replica { process, .. } = &mut self.machines[leader].role else { return None };
+        process.as_mut()?.answer(query, now)
     }
 
     /// The machine of the `n`th worker.

@@ -335,3 +335,47 @@ fn start(banks: u16, shape: Shape) -> World {
     world.run(ms(2000));
     world
 }
+
+/// Cuts the banks that are `lost` off from the rest, and gives the time until the write-off of the first of them
+/// waits no more. None of them may be a home from then on, whatever befalls their replicas.
+fn wait_of_a_write_off(seed: u64, banks: u16, lost: &[u16]) -> u64 {
+    let shape =
+        Shape { seed, banks: vec![3; banks.into()], keeps_tokens: true, ..Shape::default() };
+    let (mut world, mut rng) = (World::new(shape), fastrand::Rng::with_seed(seed));
+    world.run(ms(2000));
+    let behind = Vec::from_iter(lost.iter().flat_map(|&bank| world.replicas(bank)));
+    let set = behind.iter().fold(0, |set, machine| set | 1 << machine);
+    world.inject(Fault::CutSets(set, !set));
+    world.inject(Fault::CutSets(!set, set));
+    let (began, others) = (world.now(), Vec::from_iter((0..banks).filter(|it| !lost.contains(it))));
+    assert!(world.acts_as_home(lost[0]));
+    while !world.write_off_waits(lost[0], &others).is_zero() {
+        if rng.u8(..100) == 0 {
+            let leader = world.leader(lost[rng.usize(..lost.len())]);
+            leader.iter().for_each(|&it| world.inject(Fault::Kill(it)));
+            leader.iter().for_each(|&it| world.inject(Fault::Start(it)));
+        }
+        world.run(ms(1000));
+        if (world.now() - began).as_secs() == 300 {
+            world.run_until(|world| world.leader(lost[0]).is_some());
+            world.run(ms(100));
+            assert!(world.acts_as_home(lost[0]), "seed {seed}: it may be the first that is down");
+        }
+    }
+    let waited = world.now() - began;
+    for _ in 0..50 {
+        assert!(lost.iter().all(|&bank| !world.acts_as_home(bank)), "seed {seed}");
+        world.run(ms(100));
+    }
+    waited.as_secs()
+}
+
+#[test]
+fn no_bank_behind_a_cut_is_a_home_once_its_write_off_has_waited() {
+    for seed in 0..2 {
+        assert!((660..665).contains(&wait_of_a_write_off(seed, 2, &[1])));
+        assert!((660..665).contains(&wait_of_a_write_off(seed, 3, &[1, 2])));
+        assert!((12..16).contains(&wait_of_a_write_off(seed, 3, &[2])));
+        assert!((12..16).contains(&wait_of_a_write_off(seed, 4, &[2, 3])));
+    }
+}

@@ -242,6 +242,10 @@ pub(crate) enum Command<'a> {
     FrontierLimit(Option<usize>),
     /// Whether the bank has been down, and no other has let it in since.
     MayBeWrittenOff(bool),
+    /// How much of the bank's lease as a home has run out.
+    LeaseSpent {
+        ms: u64,
+    },
 }
 
 /// What a bank has no more of.

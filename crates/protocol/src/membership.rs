@@ -21,6 +21,32 @@ pub const OUTAGE: Duration = Duration::from_secs(10);
 /// A bank is written off only after so long a silence, or it might return without asking. Its last replicas take a
 /// moment to miss their leader, so this is more than an [`OUTAGE`].
 pub const SILENCE_OF_THE_LOST: Duration = OUTAGE.saturating_add(Duration::from_secs(2));
+/// Another bank acts as a home for so long after the first bank's last word. Nothing else tells an outage of the
+/// first from a cut behind which it is being written off.
+pub const HOME_LEASE: Duration = Duration::from_secs(600);
+/// After so long a silence that lease has run out, even if clocks differ in their rates and words were slow to arrive.
+pub const SILENCE_BEYOND_A_LEASE: Duration = HOME_LEASE.saturating_add(Duration::from_secs(60));
+
+/// For how long a bank has had no word from each other member, on the links of either.
+/// The first bank lists them all, and any other only those that are sure to know of it.
+pub type Unheard = BTreeMap<BankId, Duration>;
+
+/// For how much longer `bank` may act as a home behind a cut, by what the members that answer have `said`.
+///
+/// It stops soon if it misses the first bank and another that it knows. Otherwise it stops when its lease ends, and
+/// a bank that may be behind the same cut can pass on a later one.
+pub fn may_still_serve(bank: BankId, said: &BTreeMap<BankId, Unheard>) -> Duration {
+    let Some(by_first) = said.get(&BankId::FIRST) else { return SILENCE_BEYOND_A_LEASE };
+    let Some(&unheard) = by_first.get(&bank) else { return Duration::ZERO };
+    let witnesses = by_first.keys().filter_map(|other| said.get(other)?.get(&bank).copied());
+    let by_witness = witnesses.max().map(|it| SILENCE_OF_THE_LOST.saturating_sub(it.min(unheard)));
+    let is_stranger = |other: &BankId| {
+        *other != bank && said.get(other).is_some_and(|it| !it.contains_key(&bank))
+    };
+    let holders = by_first.iter().filter(|(other, _)| !is_stranger(other));
+    let by_lease = holders.map(|(_, &it)| SILENCE_BEYOND_A_LEASE.saturating_sub(it)).max();
+    by_witness.into_iter().chain(by_lease).min().unwrap_or(SILENCE_BEYOND_A_LEASE)
+}
 
 /// A bank's entry in the directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -142,4 +168,24 @@ impl fmt::Display for Removal {
             Removal::WrittenOff => "was written off",
         })
     }
+}
+
+#[test]
+fn a_write_off_outwaits_every_lease_unless_a_second_bank_misses_the_lost_one() {
+    let wait = |said: &[(u16, &[(u16, u64)])]| {
+        let unheard = |&(bank, seconds): &(u16, u64)| (BankId(bank), Duration::from_secs(seconds));
+        let said = said.iter().map(|(by, all)| (BankId(*by), all.iter().map(unheard).collect()));
+        may_still_serve(BankId(1), &said.collect()).as_secs()
+    };
+    assert_eq!(wait(&[(0, &[(1, 60)])]), 600, "the only other bank");
+    assert_eq!(wait(&[(0, &[(1, 60), (2, 0)]), (2, &[(0, 0), (1, 5)])]), 7, "a witness");
+    assert_eq!(wait(&[(0, &[(1, 900), (2, 0)]), (2, &[(0, 0), (1, 0)])]), 12, "one that hears it");
+    assert_eq!(
+        wait(&[(0, &[(1, 60), (2, 0)]), (2, &[(0, 0)])]),
+        600,
+        "one that came after the cut"
+    );
+    assert_eq!(wait(&[(0, &[(1, 900), (2, 60)])]), 600, "one that was cut off later");
+    assert_eq!(wait(&[(0, &[(1, 60)]), (2, &[(1, 60)])]), 600, "one that is no member");
+    assert_eq!(wait(&[(0, &[(2, 0)])]), 0, "it is out already");
 }

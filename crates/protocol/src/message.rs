@@ -234,7 +234,8 @@ pub enum FromBank<'a> {
     /// told after each welcome, and again whenever they change.
     Guides(ClusterId, Vec<BankInfo>),
     /// The bank that has called was not written off. One that may have been written off itself does not say so.
-    StillMember,
+    /// It has what is left of the sender's [lease](crate::membership::HOME_LEASE).
+    StillMember(std::time::Duration),
     /// The cluster is being stopped, and this link is about to close. That holds until the next welcome.
     Stopped,
     /// All the sorts of task that the worker must not start. Each link begins with none.
@@ -479,6 +480,8 @@ pub enum Query {
     Partners,
     /// For how long it has exchanged none with that bank.
     Silence(BankId),
+    /// For how long it has had no word at all from each of the others.
+    Unheard,
     /// How far the removals of banks have come, and what was written off.
     Membership,
     /// How this bank is.
@@ -579,6 +582,8 @@ pub enum Answer {
     Banks(Vec<BankInfo>),
     /// The length of a bank's silence. There is none if it trades, or is no member.
     Silence(Option<std::time::Duration>),
+    /// Those times.
+    Unheard(crate::membership::Unheard),
     /// What is known of removals.
     Membership(Membership),
     /// How this bank is, and what waits there for an operator.

@@ -7,7 +7,7 @@ use allback_protocol::commit::{Refusal, Request};
 use allback_protocol::credential::Credential;
 use allback_protocol::kind::Kind;
 use allback_protocol::membership::{
-    MAX_WRITTEN_OFF, Membership, Order, Removal, SILENCE_OF_THE_LOST, WrittenOff,
+    MAX_WRITTEN_OFF, Membership, Order, Removal, SILENCE_OF_THE_LOST, WrittenOff, may_still_serve,
 };
 use allback_protocol::message::{Answer, Query};
 use allback_worker::Handles;
@@ -40,6 +40,10 @@ impl Client {
             return Ok(true);
         }
         // It may only be slow, or out of this machine's reach.
+        self.trades_with(bank)
+    }
+
+    fn trades_with(&self, bank: BankId) -> Result<bool, Error> {
         match self.ask(Query::Partners)? {
             Answer::Banks(partners) => Ok(partners.iter().any(|partner| partner.id == bank)),
             _ => Err(Error::Protocol),
@@ -78,12 +82,37 @@ impl Client {
         }
     }
 
+    /// For how much longer `bank` could answer for jobs if it ran on behind a cut. That is up to 11 minutes, unless
+    /// the first bank and another both miss it.
+    pub fn bank_may_serve_for(&self, bank: BankId) -> Result<Duration, Error> {
+        let answers = self.query_every_bank(Query::Unheard)?.into_iter();
+        let said = answers.filter_map(|(by, answer)| match answer {
+            Some(Answer::Unheard(unheard)) => Some((by, unheard)),
+            _ => None,
+        });
+        Ok(may_still_serve(bank, &said.collect()))
+    }
+
     /// Declares a bank lost for good, with the [jobs, pins](Client::lost_with) and tables whose home it was.
     /// **This cannot be undone.**
     ///
-    /// Jobs that had work there fail and say so, and the others carry on. It first [waits](Client::wait_until_missed)
-    /// if the bank has only just fallen silent. Once this returns, the cluster goes on with it by itself.
+    /// Jobs that had work there fail and say so, and the others carry on. It first waits until the bank
+    /// [can answer for no job](Client::bank_may_serve_for), and gives [`Error::BankIsBack`] if the bank trades
+    /// meanwhile. Once this returns, the cluster goes on with it by itself.
     pub fn write_off_bank(&self, bank: BankId) -> Result<(), Error> {
+        self.wait_until_missed(bank)?;
+        while !self.bank_may_serve_for(bank)?.is_zero() {
+            if self.trades_with(bank)? {
+                return Err(Error::BankIsBack(bank));
+            }
+            std::thread::sleep(POLL);
+        }
+        self.order(Order::WriteOffBank(bank))
+    }
+
+    /// Like [`Client::write_off_bank`], but [waits at most 12 s](Client::wait_until_missed). Call it only if you
+    /// know that none of the bank's replicas runs. Any that do may confirm jobs which then vanish.
+    pub fn write_off_stopped_bank(&self, bank: BankId) -> Result<(), Error> {
         self.wait_until_missed(bank)?;
         self.order(Order::WriteOffBank(bank))
     }

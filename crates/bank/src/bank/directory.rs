@@ -29,6 +29,9 @@ pub(crate) struct Directory {
     /// Whether this bank has been down, and no other has let it in since.
     #[serde(default)]
     pub may_be_written_off: bool,
+    /// How much of its lease as a home had run out when a leader last said so.
+    #[serde(default)]
+    pub lease_spent_ms: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -64,7 +67,7 @@ impl Route {
 impl Directory {
     pub(super) fn new(own: BankId) -> Directory {
         let (routes, membership, version, away, may_be_written_off) = Default::default();
-        Directory { own, routes, membership, version, away, may_be_written_off }
+        Directory { own, routes, membership, version, away, may_be_written_off, lease_spent_ms: 0 }
     }
 
     pub fn own(&self) -> BankId {

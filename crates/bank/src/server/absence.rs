@@ -3,26 +3,34 @@
 //! A write-off waits until the bank has been silent for longer than an [`OUTAGE`], so the bank was down or cut off
 //! for that long. If it was down, it waits for the word of a bank that has no such doubt itself: every member knows
 //! of a write-off before the command returns. If it is cut off from the first bank and another, it waits for either.
-//! One that misses only the first goes on, since an outage of the first must not stop it.
+//! One that misses only the first cannot tell that from an outage of the first. It goes on until its [`HOME_LEASE`]
+//! ends, and a write-off [waits for that](allback_protocol::membership::may_still_serve) unless a second bank misses it.
 
 use std::time::Duration;
 
 use allback_protocol::BankId;
 use allback_protocol::link::Time;
-use allback_protocol::membership::OUTAGE;
+use allback_protocol::membership::{HOME_LEASE, OUTAGE, Unheard};
 
 use super::ServerState;
 use super::leader::Leader;
+use super::peer::Peer;
 use super::proposals::Proposals;
 use crate::Bank;
 use crate::command::Command;
 
 /// How often a bank that misses the first notes in its log that it serves.
 const NOTE_EVERY: Duration = Duration::from_secs(2);
+/// The log tells a new leader how much of the lease was spent, since clocks may differ. Less than this has passed
+/// since that note, or else the bank was down.
+const AGE_OF_A_NOTE: Duration = OUTAGE.saturating_mul(2);
 
 pub(super) struct Absence {
     /// The bank has been down, and no other has said since that it is still a member.
-    pub was_down: bool,
+    was_down: bool,
+    lease_until: Time,
+    /// Whether that had passed at the last tick.
+    has_lapsed: bool,
     note_at: Time,
 }
 
@@ -35,20 +43,53 @@ impl Absence {
         let log_shows_it = bank.directory.is_away(BankId::FIRST)
             && Duration::from_millis(state.unix_ms(now).abs_diff(bank.events.unix_ms)) < OUTAGE;
         let was_down = bank.id != BankId::FIRST && !has_seen_it_serve && !log_shows_it;
+        let spent = Duration::from_millis(bank.directory.lease_spent_ms) + AGE_OF_A_NOTE;
         Absence {
             was_down: was_down || bank.directory.may_be_written_off,
-            note_at: now + NOTE_EVERY,
+            lease_until: now + if was_down { Time::ZERO } else { HOME_LEASE.saturating_sub(spent) },
+            has_lapsed: false,
+            note_at: now,
         }
     }
 
+    /// Another bank says that this one is a member, and has so much left of its own `lease`.
+    pub fn handle_assurance(&mut self, lease: Duration, now: Time) {
+        self.was_down = false;
+        self.lease_until = self.lease_until.max(now + lease.min(HOME_LEASE));
+    }
+
+    /// Whether the bank is no home until another, or only the first, has spoken.
+    pub fn needs_word(&self) -> bool {
+        self.was_down || self.has_lapsed
+    }
+
+    fn lease(&self, bank: &Bank, now: Time) -> Duration {
+        if bank.id == BankId::FIRST { HOME_LEASE } else { self.lease_until.saturating_sub(now) }
+    }
+
     /// Call it once a tick, unless the bank is in [doubt](super::doubt), which ends only with the first bank's word.
-    pub fn tend(&mut self, bank: &Bank, proposals: &mut Proposals, now: Time) {
+    pub fn tend(
+        &mut self,
+        bank: &Bank,
+        first: Option<&Peer>,
+        proposals: &mut Proposals,
+        now: Time,
+    ) {
         let directory = &bank.directory;
-        if self.was_down != directory.may_be_written_off
-            || directory.is_away(BankId::FIRST) && now >= self.note_at
-        {
-            self.note_at = now + NOTE_EVERY;
+        if let Some(heard_at) = first.and_then(|it| it.dialer.heard_at()) {
+            self.lease_until = self.lease_until.max(heard_at + HOME_LEASE);
+        }
+        let lease = self.lease(bank, now);
+        self.has_lapsed = lease.is_zero();
+        if self.was_down != directory.may_be_written_off {
             proposals.push(&Command::MayBeWrittenOff(self.was_down));
+        }
+        let is_in_touch = bank.id == BankId::FIRST || first.is_some_and(|it| it.is_heard(now));
+        let ms = if is_in_touch { 0 } else { (HOME_LEASE - lease).as_millis() as u64 };
+        let is_due = ms > 0 || directory.is_away(BankId::FIRST);
+        if is_due && now >= self.note_at || ms == 0 && directory.lease_spent_ms > 0 {
+            self.note_at = now + NOTE_EVERY;
+            proposals.push(&Command::LeaseSpent { ms });
         }
     }
 }
@@ -59,7 +100,16 @@ impl Leader {
             bank.directory.is_away(id) && !self.peers.get(&id).is_some_and(|it| it.is_heard(now))
         };
         self.absence.was_down
+            || self.absence.lease(bank, now).is_zero()
             || misses(BankId::FIRST) && bank.directory.others().filter(|&id| misses(id)).count() > 1
+    }
+
+    /// What a write-off goes by.
+    pub fn unheard(&self, bank: &Bank, now: Time) -> Unheard {
+        let routes = bank.directory.routes().iter().filter(|it| it.info.id != bank.id);
+        let listed = routes.filter(|it| it.was_reachable || bank.id == BankId::FIRST);
+        let time = |id| self.peers.get(&id).map_or(Duration::ZERO, |it| it.unheard_for(now));
+        listed.map(|it| (it.info.id, time(it.info.id))).collect()
     }
 
     /// This leader has been paused for an [`OUTAGE`]. What waits on its links was said before that, so it dials anew.
@@ -72,9 +122,10 @@ impl Leader {
     }
 
     /// Tells the banks that have called this one that they are members, if it knows.
-    pub fn assure_peers(&mut self, state: &mut ServerState) {
-        if !self.absence.was_down {
-            self.peers.values_mut().for_each(|peer| peer.assure(&mut state.links));
+    pub fn assure_peers(&mut self, state: &mut ServerState, now: Time) {
+        let lease = self.absence.lease(&state.bank, now);
+        if !self.absence.was_down && !lease.is_zero() {
+            self.peers.values_mut().for_each(|peer| peer.assure(lease, &mut state.links));
         }
     }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
+use allback_protocol::membership::HOME_LEASE;
 use allback_protocol::message::{Answer, BankInfo, Caller, FromBank, Hello, Query, ToBank};
 use allback_protocol::names::Matter;
 use allback_protocol::{BankId, ClusterId, codec};
@@ -89,13 +90,13 @@ impl Story {
     fn is_assured_by(&mut self, bank: u16) {
         let link = self.link_to(bank);
         self.hear(link, &WELCOME);
-        self.hear(link, &FromBank::StillMember);
+        self.hear(link, &FromBank::StillMember(HOME_LEASE));
     }
 
     fn has_assured_another(&mut self) -> bool {
-        let word = codec::encode(&FromBank::StillMember);
+        let assures = |frame: &[u8]| matches!(codec::decode(frame), Ok(FromBank::StillMember(_)));
         std::iter::from_fn(|| self.server.poll_link())
-            .any(|it| matches!(it, LinkCommand::Send(_, frame) if frame == word))
+            .any(|it| matches!(it, LinkCommand::Send(_, frame) if assures(&frame)))
     }
 }
 
@@ -148,7 +149,7 @@ fn a_leader_that_was_paused_believes_nothing_that_was_said_before() {
     story.is_assured_by(0);
     let old = story.link_to(0);
     story.now += Duration::from_secs(11);
-    story.hear(old, &FromBank::StillMember);
+    story.hear(old, &FromBank::StillMember(HOME_LEASE));
     assert!(!story.is_home_after(0) && !story.is_home_after(20));
 
     story.is_assured_by(0);
@@ -176,4 +177,40 @@ fn a_bank_that_is_cut_off_from_the_first_and_another_is_no_home_until_it_hears_e
     let link = story.link_to(2);
     story.hear(link, &WELCOME);
     assert!(story.is_home_after(0));
+}
+
+#[test]
+fn a_bank_that_misses_only_the_first_is_a_home_until_its_lease_ends() {
+    let mut story = Story::among(2);
+    story.is_assured_by(0);
+    assert!(story.is_home_after(HOME_LEASE.as_secs() - 1) && !story.is_home_after(2));
+    let link = story.link_to(0);
+    story.hear(link, &WELCOME);
+    assert!(story.is_home_after(1));
+}
+
+#[test]
+fn neither_an_election_nor_a_quick_restart_prolongs_the_lease() {
+    let mut story = Story::among(2);
+    story.is_assured_by(0);
+    assert!(story.is_home_after(200));
+    story.elect();
+    assert!(story.is_home_after(200));
+    let mut story = story.restarted_after(9);
+    assert!(story.is_home_after(100) && !story.is_home_after(91));
+}
+
+#[test]
+fn a_bank_that_was_down_gets_only_what_is_left_of_anothers_lease() {
+    let mut story = Story::among(3);
+    let link = story.link_to(2);
+    story.hear(link, &WELCOME);
+    story.hear(link, &FromBank::StillMember(Duration::from_secs(30)));
+    let is_home_beside_it = |_| {
+        story.hear(link, &FromBank::Trading);
+        story.tick();
+        story.is_home_after(0)
+    };
+    let ticks = (0..10_000).map(is_home_beside_it).take_while(|&is_home| is_home).count();
+    assert_eq!((TICK * (ticks as u32 + 1)).as_secs(), 30);
 }

@@ -179,6 +179,12 @@ impl Peer {
         (!self.trades(now)).then(|| now - self.unheard_since.unwrap_or(now))
     }
 
+    /// For how long it has said nothing on any link. It may hear this bank for as long as it calls.
+    pub fn unheard_for(&self, now: Time) -> Duration {
+        let since_its_call = now.saturating_sub(self.called_at.unwrap_or(now));
+        self.silence(now).unwrap_or_default().min(since_its_call)
+    }
+
     /// Whether its own batches have long had no way here. It may answer this bank all the same.
     pub fn has_stopped_calling(&mut self, now: Time) -> bool {
         now >= *self.called_at.get_or_insert(now) + UNREACHABLE + AWAY
@@ -207,10 +213,10 @@ impl Peer {
     }
 
     /// Tells it that it is still a member, once on each link.
-    pub fn assure(&mut self, links: &mut Links) {
+    pub fn assure(&mut self, lease: Duration, links: &mut Links) {
         if let Some(incoming) = self.incoming.as_mut().filter(|it| !it.is_assured) {
             incoming.is_assured = true;
-            links.send(incoming.link, &FromBank::StillMember);
+            links.send(incoming.link, &FromBank::StillMember(lease));
         }
     }
 

@@ -32,7 +32,7 @@ impl Leader {
             peer.invite_batches(&mut state.links);
         }
         peer.acknowledge(state.bank.channels.received(bank), state.bank.position, &mut state.links);
-        self.assure_peers(state);
+        self.assure_peers(state, now);
         self.peers.dial_peers(state, now);
     }
 
@@ -142,7 +142,7 @@ impl Leader {
                 self.confirm_names(state, now);
             }
             FromBank::Trading => peer.is_trading = true,
-            FromBank::StillMember => self.absence.was_down = false,
+            FromBank::StillMember(lease) => self.absence.handle_assurance(lease, now),
             FromBank::SendAgain => {
                 peer.rewind();
                 self.update_peers(state, now);
@@ -181,7 +181,7 @@ impl Leader {
     pub fn tend_peers(&mut self, state: &mut ServerState, now: Time) {
         self.peers.meet_peers(state);
         self.duplicate_banks.forget_the_silent(now);
-        self.assure_peers(state);
+        self.assure_peers(state, now);
         self.confirm_names(state, now);
         self.note_who_is_away(state, now);
         let (ServerState { bank, links, .. }, doubts) = (state, self.doubts());

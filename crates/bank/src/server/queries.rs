@@ -220,6 +220,7 @@ impl Leader {
             Query::Silence(of) => {
                 Answer::Silence(self.peers.get(of).and_then(|it| it.silence(now)))
             }
+            Query::Unheard => Answer::Unheard(self.unheard(bank, now)),
             Query::Membership => Answer::Membership(bank.directory.membership().clone()),
             Query::Status => {
                 Answer::Status(Box::new(self.status(state)), waits::of(self, state, None))

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use allback_catalog::Placer;
+use allback_protocol::BankId;
 use allback_protocol::commit::Reply;
 use allback_protocol::link::{LinkId, Time};
 use allback_protocol::message::{Answer, BankInfo, FromBank, Query, ToBank};
@@ -71,7 +72,11 @@ impl Leader {
         if leader.doubts() {
             leader.proposals.push(&Command::Doubt);
         }
-        leader.handle_timeout(state, Some(listened), now);
+        // This comes first, so that a hello which waits here renews its caller's lease.
+        for &worker in state.bank.identities.live.keys() {
+            leader.workers.entry(worker).or_default().silent_for = listened;
+        }
+        leader.handle_timeout(state, Some(Duration::ZERO), now);
         leader
     }
 
@@ -179,7 +184,8 @@ impl Leader {
             self.tell_ended(state, now);
             self.resolve_doubt(state, now);
             if !self.doubts() {
-                self.absence.tend(&state.bank, &mut self.proposals, now);
+                let first = self.peers.get(&BankId::FIRST);
+                self.absence.tend(&state.bank, first, &mut self.proposals, now);
             }
             self.tend_peers(state, now);
             self.tend_retirements(state, now);

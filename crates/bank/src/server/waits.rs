@@ -15,7 +15,7 @@ pub(super) fn of(leader: &Leader, state: &ServerState, only: Option<AccountId>) 
     let witnesses = leader.missing_witnesses(&state.bank);
     if !witnesses.is_empty() {
         waits.push(Wait::of_bank(state.bank.id, Need::Witnesses(witnesses)));
-    } else if leader.absence.was_down && state.bank.directory.is_away(BankId::FIRST) {
+    } else if leader.absence.needs_word() && state.bank.directory.is_away(BankId::FIRST) {
         waits.push(Wait::of_bank(state.bank.id, Need::Witnesses(vec![BankId::FIRST])));
     }
     let wishes = leader.readers.wishes.iter();

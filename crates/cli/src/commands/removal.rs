@@ -15,6 +15,8 @@ use crate::output::{Output, note};
 
 /// How often a removal that takes long says what may be holding it up.
 const REMIND_EVERY: Duration = Duration::from_secs(10);
+/// Two banks may differ by so much in when they have missed a third.
+const BRIEF_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct RetireArgs {
@@ -30,6 +32,11 @@ pub enum WriteOff {
     Bank {
         /// The bank's number
         bank: u16,
+        // Gains: up to 11 minutes, if no second bank misses this one. Off, since replicas that run on behind a
+        // cut would confirm jobs that then vanish. Pass it once you have seen them stop. See journal/written-off-banks.md.
+        /// Do not wait until the bank would have stopped answering by itself
+        #[arg(long)]
+        replicas_are_stopped: bool,
         #[command(flatten)]
         client: ClientOptions,
     },
@@ -72,8 +79,10 @@ pub fn retire(RetireArgs { bank, client }: RetireArgs, out: Output) -> Result<Ex
 pub fn write_off(what: WriteOff, out: Output) -> Result<Exit> {
     let mut lost = WrittenOff::default();
     let client = match what {
-        WriteOff::Bank { bank, client } => {
-            return with_client(client, move |client| write_off_bank(BankId(bank), client, out));
+        WriteOff::Bank { bank, replicas_are_stopped, client } => {
+            return with_client(client, move |client| {
+                write_off_bank(BankId(bank), replicas_are_stopped, client, out)
+            });
         }
         WriteOff::CleanUps { fingerprint, client } => {
             return with_client(client, move |client| write_off_cleanups(fingerprint, client, out));
@@ -115,14 +124,26 @@ fn write_off_bytes(named: &WrittenOff, client: &Client, out: Output) -> Result<E
     Ok(Exit::Success)
 }
 
-fn write_off_bank(bank: BankId, client: &Client, out: Output) -> Result<Exit> {
+fn write_off_bank(bank: BankId, is_stopped: bool, client: &Client, out: Output) -> Result<Exit> {
     client.wait_until_missed(bank)?;
     // A mistyped number must not cost a healthy bank its work.
     ensure!(
         bank == BankId::FIRST || !client.bank_answers(bank)?,
         "bank {bank} answers, so it is not lost: run `allback retire {bank}`, or stop it first"
     );
-    client.write_off_bank(bank)?;
+    if is_stopped {
+        client.write_off_stopped_bank(bank)?;
+    } else {
+        let wait = client.bank_may_serve_for(bank)?;
+        if wait > BRIEF_WAIT {
+            note(format_args!(
+                "Waiting {} s or more, since bank {bank} may still answer for jobs behind a cut. If none of its \
+                 replicas runs, press Ctrl-C and run `allback write-off bank {bank} --replicas-are-stopped`.",
+                wait.as_secs(),
+            ));
+        }
+        client.write_off_bank(bank)?;
+    }
     report(bank, follow(client, bank)?, &client.lost_with(bank)?, out)
 }
 

@@ -276,7 +276,9 @@ fn a_bank_that_was_written_off_during_a_pause_answers_for_no_job() {
     lost.cancel().unwrap();
     lost.wait().unwrap();
     site.signal(1, libc::SIGSTOP);
-    eventually("it is written off", || run(&mut site.command("write-off bank 1")).code == Some(0));
+    eventually("it is written off", || {
+        run(&mut site.command("write-off bank 1 --replicas-are-stopped")).code == Some(0)
+    });
     (0..3).for_each(|seat| site.stop(0, seat));
     site.signal(1, libc::SIGCONT);
 
@@ -284,6 +286,23 @@ fn a_bank_that_was_written_off_during_a_pause_answers_for_no_job() {
         format!("status {name} --connect-timeout 5s --join {}", site.addresses[1].join(","));
     let answer = run(&mut allback(&status));
     assert!(answer.code != Some(0) && answer.stdout.is_empty(), "{}", answer.stdout);
+}
+
+#[test]
+fn the_write_off_of_the_only_other_bank_waits_for_its_lease_and_says_so() {
+    let turn = Turn::take();
+    let site = Site::start(&turn, 2);
+    let client = connect(&site.join());
+    name_at(&client, 1, "job");
+    site.signal(1, libc::SIGSTOP);
+    let order = Process::capture(&mut site.command("write-off bank 1"));
+    client.wait_until_missed(BankId(1)).unwrap();
+    std::thread::sleep(Duration::from_secs(8));
+    assert!(client.membership().unwrap().removals.is_empty());
+    site.signal(1, libc::SIGCONT);
+    let ran = order.finish();
+    assert!(ran.stderr.contains("--replicas-are-stopped"), "{ran:?}");
+    assert!(ran.code == Some(1) && ran.stderr.contains("answers again"), "{ran:?}");
 }
 
 #[test]

@@ -116,7 +116,10 @@ fn a_cluster_that_waits_for_a_lost_bank_starts_once_that_is_written_off() {
 
     let _up = Process::start(allback("up --dir").arg(&dir));
     eventually("the bank is missed", || connect(&join).status().unwrap().unreachable.len() == 1);
-    assert_eq!(run(&mut allback(&format!("write-off bank 1 --join {join}"))).code, Some(0));
+    assert_eq!(
+        run(&mut allback(&format!("write-off bank 1 --replicas-are-stopped --join {join}"))).code,
+        Some(0)
+    );
     within(60, "the cluster is ready", || dir.join("cluster.json").exists());
 }
 

@@ -95,7 +95,7 @@ fn a_new_bank_whose_number_is_taken_and_one_that_has_halted_are_shown_as_waits()
     assert!(wait["remedy"].as_str().unwrap().contains("`allback write-off bank 1`"), "{wait}");
     (0..3).for_each(|seat| site.stop(1, seat));
     assert_eq!(site.ask("status --json").json()["waits"], json!([wait]));
-    assert_eq!(site.ask("write-off bank 1").code, Some(0));
+    assert_eq!(site.ask("write-off bank 1 --replicas-are-stopped").code, Some(0));
     assert_eq!(site.ask("status --json").json()["waits"], json!([]));
 }
 
@@ -261,7 +261,7 @@ fn workers_and_clients_find_a_first_bank_that_has_moved_when_they_next_need_it()
 fn a_lost_banks_worker_finds_a_first_bank_that_has_moved_since_the_loss() {
     move_the_first_bank(
         |site| (0..3).for_each(|seat| site.stop(1, seat)),
-        |site, _| assert_eq!(site.ask("write-off bank 1").code, Some(0)),
+        |site, _| assert_eq!(site.ask("write-off bank 1 --replicas-are-stopped").code, Some(0)),
     );
 }
 
