@@ -149,7 +149,8 @@ All the decisions follow by subject.
 - [Ready to publish](publishing.md): a manylinux wheel without a container.
 - [A Python job's state](python-state.md): compare each variable with a clean import, and send or poison the rest.
 - [What a call has set inside a package](effects-of-calls.md): it travels or is compared, where it can be seen.
-- [Objects that store their hashes](kept-hashes.md): two ways to mend them changed sound objects.
+- [Objects that store their hashes](kept-hashes.md): two ways to mend them changed sound objects, so a reader checks the number or refuses it.
+- [A value arrives as it was, or is refused](values.md): poison that guards its name, views, and a script's `__name__`.
 - [The open bugs of shipped programs](open-bugs-of-programs.md): what was tried against each.
 - [Two paths of a file](two-paths-of-a-file.md): the client's and the copy's are equal in a job.
 - [One path for a copy](one-path-for-a-copy.md): a shipped Python program lies in the same folder on every machine.

@@ -85,6 +85,5 @@ A job's interpreter starts twice, since the first one only reads the hash secret
 
 - Of 42 cases that were written against this code to make a task differ from its client, 22 did. All are mended or under a stated rule.
 - State inside an installed package does not travel. Ordinary use of sympy, mpmath, z3 and `re` changed 10 of their 5,934 variables, so a comparison would raise false alarms.
-- Poison cannot see `is`, or a check of its type in C. Variables that only name a constant or another variable's object get the client's value for that reason.
-- An object that [keeps a hash](bugs/kept-hashes-were-overlooked.md) of an address is noticed only if one of its methods both sets an attribute and calls `hash`, and not in a child's argument or a task's result.
+- Poison cannot see `is`, so [its name is guarded](values.md) too. Variables that only name a constant or another variable's object get the client's value.
 - A random generator of a class that we do not know is copied like any other object.

@@ -25,3 +25,14 @@ Whoever reads a result gets its paths in their own spelling.
 
 To compare paths takes a few microseconds more in a job. A result with a path into a copy is read by Python's slow unpickler.
 A text that a task gets as an argument, and also finds in a variable made of `__file__`, is now read-only by both ways.
+
+## Texts that keep the client's spelling are refused
+
+A main block's `HARD = [os.path.abspath("a.cnf")]` kept the client's spelling, so `os.path.abspath("a.cnf") in HARD` was false in a task. Such a text now fails the task that looks it up, or the job if it is an argument.
+That holds for a file or a folder with content, in a folder that has travelled. What is missing or empty can only be for output. A `Path` is always accepted, and so is the cure.
+
+| option | outcome |
+|---|---|
+| Give each such text the copy's spelling | 5 of 11 sound cases of `test_paths.py` failed: output could not be written, and a set no longer matched an argument. |
+| A subclass of `str` that equals both spellings | It can have only one's hash. Not built. |
+| Refuse only if the job's code names `abspath`, `__file__` and their like | A package can call those too. Not built. |

@@ -4,6 +4,6 @@
 
 **Cause.** A file's path in a set or a key was led into the copy, so that it would match what a task makes of `__file__`. The folder in the arguments was not.
 
-**Fix.** That rule is undone, since it traded one wrong answer for another. The first is a [known issue](../../known/programs/paths_as_texts_differ.sh) again.
+**Fix.** That rule is undone, since it traded one wrong answer for another. Such a text is now [refused](../two-paths-of-a-file.md).
 
 **Test.** `test_a_set_of_texts_has_those_below_the_folder_in_the_arguments`.

@@ -14,8 +14,6 @@
 
 **The fix.** That fix is undone. Narrower guesses would still have run constructors in every task. A path no longer causes mending. If two attributes equal the hash, the new instance must be equal as it is, so a later client gets an error and not other ids.
 
-**The cost.** The overlooked hashes are a known issue, and `submit` again refuses an argument with a hash of an address, if it notices that.
-
-**What remains.** A later client, or a job's new program, with other hashes of texts still mends by the constructor, with those guesses. Without that, the usual term with `self._hash = hash(name)` would be found in no set there. `known/calls/later_client_runs_a_constructor.sh` shows the harm.
+A later client still mended by the constructor, with all its effects. Now [it refuses the number](../kept-hashes.md), unless the class has a `__reduce__`.
 
 **Regression tests.** `python/tests/test_kept_hashes.py`.

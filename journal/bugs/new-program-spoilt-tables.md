@@ -10,7 +10,7 @@
 
 **The cost.** An earlier program stays as long as they do.
 
-**What remains.** The terms, and any other stored hash of a text: `known/programs/new_program_has_other_hashes.sh`.
+The terms fit since [a new program keeps its job's hashes](../kept-hashes.md#a-jobs-new-program).
 The job would have to keep its first secret, and no request tells a client that. A worker could put the secret in, but each variable with a hash would then differ from the client's clean import, and be refused.
 To renew them in `pickle.loads` worked, but went with the [formulas](../kept-hashes.md). To refuse another secret would stop every `retry` from a new process.
 

@@ -39,7 +39,7 @@ def digests(
     key = json.dumps(request), files, turn, specs, os.getcwd(), tuple(os.environ.items())
 
     def run(copy: str) -> dict[str, bytes]:
-        return _run(json.dumps([*request, copy]), copy)
+        return run_import(imports, start, copy, _hashes.secret())
 
     if (found := _known.pop(key, None)) is None:
         found = program.in_trial(start, run) if program else run("")
@@ -49,7 +49,9 @@ def digests(
     return found
 
 
-def _run(request: str, copy: str) -> dict[str, bytes]:
+def run_import(imports: _modules.Imports, start: str, copy: str, secret: bytes) -> dict[str, bytes]:
+    """In a process that hashes texts by this `secret`."""
+    request = json.dumps([vars(imports), os.environ.get("PYTHONHASHSEED"), start, copy])
     # Files and no pipes, since an import may start a process that stays.
     with (
         tempfile.TemporaryFile() as file,
@@ -61,7 +63,7 @@ def _run(request: str, copy: str) -> dict[str, bytes]:
         flags = ["-P", *["-O"] * sys.flags.optimize]
         ended = subprocess.run(
             [sys.executable, *flags, "-c", START, str(file.fileno()), *map(str, sys.path)],
-            env=_hashes.environment(_hashes.secret(), library.fileno()),
+            env=_hashes.environment(secret, library.fileno()),
             pass_fds=[file.fileno(), library.fileno()],
             stdin=subprocess.DEVNULL,
             stdout=subprocess.DEVNULL,

@@ -22,7 +22,6 @@ from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self, TypeVar, Unpac
 
 from . import _job_options, _modules, _native, _pickling, _program, _shipping, _unshipped
 from ._foreign import ANY_SHAPE, Foreign
-from ._hashes import KeptHashes
 from ._job_options import Deadline, JobOptions, JobUpdate
 from ._native import TableRef
 from ._tables import Tables
@@ -385,10 +384,8 @@ class Client(Tables):
             return task._encode(args, kwargs, b"")
         task, named = checked(task)._newest(), list[object]()
         _program.refuse_setup(task)
-        hashes = self._hashes()
 
         def note(it: object) -> None:
-            hashes.check(it)
             if callable(it):
                 named.append(it)
 
@@ -439,10 +436,6 @@ class Client(Tables):
             table = self._call(first, (), {}, is_for_a_running_job=True)[2][-1]
             with suppress(Fenced):
                 return use(table)
-
-    def _hashes(self) -> KeptHashes:
-        is_fixed = os.environ.get("PYTHONHASHSEED", "random") != "random"
-        return KeptHashes(texts_hash_alike=bool(self._ship) or is_fixed)
 
     def _choose(self, ship: bool | StrPath | None, data: StrPath | Sequence[StrPath]) -> None:
         self._ship = True if ship is None else ship
@@ -586,10 +579,6 @@ class Job:
     def __repr__(self) -> str:
         return f"<job {self.name}>"
 
-    def _check_hashes(self, result: object) -> None:
-        if not self._owner._ship:
-            _pickling.dumps_noting(result, self._owner._hashes().check)
-
     @contextmanager
     def _telling_of_unmatched_tasks(self) -> Iterator[None]:
         ended = threading.Event()
@@ -628,7 +617,6 @@ class _Results(Iterator[Any]):
             with self._lock:
                 if not self._held:
                     self._read_next()
-                self._job._check_hashes(self._held[0])
                 taken, self._held[:1] = self._held[:1], []
             return taken[0]
         except BaseException:
@@ -696,7 +684,6 @@ class _AsyncResults(AsyncIterator[Any]):
             await _asyncio.let_others_run()
         unread = self._page[0]
         result = await _asyncio.on_a_thread(unread.read) if unread.has_tables() else unread.read()
-        self._job._check_hashes(result)
         self._page.popleft()
         self._count += 1
         return result

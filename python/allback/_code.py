@@ -26,7 +26,7 @@ def globals_of(code: CodeType) -> list[str]:
 
 
 @functools.lru_cache(1 << 10)
-def of(text: bytes) -> list[CodeType]:
+def of(text: bytes | str) -> list[CodeType]:
     """That of a module, unless it has a mistake."""
     try:
         return [compile(text, "", "exec", dont_inherit=True)]

@@ -25,6 +25,7 @@ from . import (
     _paths,
     _poison,
     _program,
+    _reading,
     _settings,
 )
 from ._sending import State
@@ -35,11 +36,11 @@ from .errors import AllbackError
 COPY, LAUNCH, PLAN, ORIGIN = "files", ".allback-launch", ".allback-plan", ".allback-origin"
 # With this file, workers give the paths in a job's tags and statements the client's spelling.
 CLIENTS_KEYS = ".allback-keys"
-# The worker passes on what `LAUNCH` has in this.
+# The worker passes on what `LAUNCH` has in this. After a retry, a second line has that of the job's first program.
 LAUNCH_VARIABLE = "ALLBACK_PYTHON_LAUNCH"
 # Raise it when a plan gains something. Plans are stored data: each of these formats must stay readable, and the
 # digests in it must come out the same. `tests/test_golden.py` has a job of each release.
-FORMAT, READABLE = 7, (2, 3, 4, 5, 6, 7)
+FORMAT, READABLE = 8, (2, 3, 4, 5, 6, 7, 8)
 DEFINES_A_TASK = re.compile(rb"^[ \t]*@(allback\.)?(task|setup)\b", re.MULTILINE)
 
 # Why the job could not be loaded. Each task fails with it, and so is tried on other workers.
@@ -55,6 +56,8 @@ class Launch(NamedTuple):
     secret: str
     seed: str | None
     optimize: int
+    # Whether it is a running job's new program. That keeps the job's hashes, of which its tags may be made.
+    adopts: bool = False
 
 
 class Plan(NamedTuple):
@@ -111,14 +114,14 @@ def load(folder: str, *modules: str) -> list[tuple[str, str]]:
     _modules.is_shipped = True
     _poison.part_from_parent()
     os.chdir(folder)
-    copy, launch = os.path.abspath(COPY), _launch()
+    copy, launch, own = os.path.abspath(COPY), _launch(), _launch(is_own=True)
     del os.environ[LAUNCH_VARIABLE]
-    if not launch:
+    if not (launch and own):
         may_be_escaped = True
         _load_program(copy, [*modules])
     else:
         try:
-            _load_clients(copy, launch)
+            _load_clients(copy, launch, bytes.fromhex(own.secret))
             _poison.check()
         except BaseException as error:  # noqa: BLE001
             failure = str(error) if type(error) is AllbackError else traceback.format_exc()
@@ -136,14 +139,23 @@ def check() -> None:
     _poison.check()
 
 
-def _launch() -> Launch | None:
+def _launch(*, is_own: bool = False) -> Launch | None:
+    """With the job's hashes, unless the program's own are asked for."""
     text = os.environ.get(LAUNCH_VARIABLE)
     if text is None:
         sys.exit("error: the `allback` command is of an earlier release than this package")
-    return Launch(*json.loads(text)[: len(Launch._fields)]) if text else None
+    own, *first = (
+        Launch(*json.loads(it)[: len(Launch._fields)]) if it else None for it in text.split("\n")
+    )
+    if not (own and own.adopts and first) or is_own:
+        return own
+    # A job that the command has submitted has the worker's.
+    secret, seed = first[0][1:3] if first[0] else (_hashes.secret().hex(), "0")
+    return own._replace(secret=secret, seed=seed)
 
 
-def _load_clients(copy: str, launch: Launch) -> None:
+def _load_clients(copy: str, launch: Launch, secret: bytes) -> None:
+    """The program's client has hashed texts by this `secret`."""
     if launch.runtime not in map(runtime, READABLE):
         raise AllbackError(f"the job needs {launch.runtime}, and this worker has {runtime()}")
     if launch.secret != _hashes.secret().hex():
@@ -155,13 +167,18 @@ def _load_clients(copy: str, launch: Launch) -> None:
     refused = _packages.differences({k: v for k, v in plan.versions.items() if k != "allback"})
     if "cloudpickle" in refused:
         raise AllbackError(refused["cloudpickle"])
-    environment = dict(os.environ)
+    environment, as_client = dict(os.environ), None
+    _reading.is_trusting = not plan.state.knows_views
+    if secret != _hashes.secret():
+        from ._clean import run_import
+
+        as_client = run_import(plan.imports, plan.folder, copy, secret)
     finder = import_in(copy, plan.folder, plan.imports, refused)
     for name, digest in plan.libraries.items():
         if _packages.digest(name) != digest:
             raise AllbackError(f"{name} is installed, and this worker has other code for it")
     _settings.restore_limits(plan.settings or [])
-    spelling = plan.state.restore(plan.imports, copy, plan.paths)
+    spelling = plan.state.restore(plan.imports, copy, plan.paths, as_client)
     sys.argv[:] = plan.argv
     # An import may have left the folder. One that went to the original has the right to stay there.
     if os.getcwd() != plan.folder:

@@ -1,11 +1,12 @@
 """The user's modules: which ones a client has, and how another process imports them.
 
-A script is `__main__` to the client, and `queens` to a process that imports `queens.py`. Each knows it
+A script is `__main__` to the client, and a process imports it as `queens`, if it is `queens.py`. Each knows it
 by both names, so that objects of its classes can travel either way.
 """
 
 from __future__ import annotations
 
+import ast
 import builtins
 import functools
 import importlib
@@ -28,6 +29,8 @@ from ._packages import COMMANDS, is_installed
 is_loading = False
 # Whether this process runs a program that came with its job.
 is_shipped = False
+# The client's script, if this process has given that the `__name__` that it has there.
+main_of_job = ""
 # The user's files as `Finder` first had them. A later edit does not get into this process.
 texts: dict[str, bytes] = {}
 # The module that was last seen to run as a script, and its file.
@@ -61,12 +64,14 @@ class Imports:
     path: tuple[Sequence[str], Sequence[str]] = (), ()
     argv: list[str] = field(default_factory=list)
     stays_behind: dict[str, list[str]] = field(default_factory=dict)
+    # Whether the script's `__name__` is `__main__`. Without shipping, and before plan 8, it is its file's.
+    as_main: bool = False
 
     @staticmethod
     def here(with_tasks: Collection[str]) -> Imports:
         """Those of this process, in which these modules have defined tasks."""
         imports = Imports(argv=[*sys.argv])
-        imported = _own_modules()
+        imported = own_modules()
         hand_made = _hand_made_modules(imported.values())
         for name, module in (imported | hand_made).items():
             space = variables(module)
@@ -106,6 +111,8 @@ class Imports:
 
     def run(self, finder: Finder) -> None:
         """Imports them, from where `finder` has them."""
+        global main_of_job
+        main_of_job = self.script if self.as_main else ""
         before, after = ([finder.copy + it for it in part] for part in self.path)
         sys.path[:] = [*before, *sys.path, *after]
         sys.argv[:] = self.argv
@@ -178,11 +185,34 @@ class _Loader(SourceFileLoader):
     def exec_module(self, module: ModuleType) -> None:
         if self.name == _Loader.main:
             sys.modules["__main__"] = module
+        if self.name == main_of_job:
+            module.__name__ = "__main__"
         super().exec_module(module)
 
     def get_code(self, name: str) -> CodeType:
         """Never from cached bytecode, which can be stale, and has its sets in another order."""
-        return self.source_to_code(text_of(self.path), self.path)
+        if self.name != main_of_job:
+            return self.source_to_code(text_of(self.path), self.path)
+        tree = _Guards().visit(ast.parse(text_of(self.path), self.path))
+        return self.source_to_code(tree, self.path)
+
+
+class _Guards(ast.NodeTransformer):
+    """Has each test of a script's `__name__` find that of its file, so that its main block does not run."""
+
+    is_in_test = False
+
+    def visit(self, node: ast.AST) -> Any:
+        if isinstance(node, ast.Name) and node.id == "__name__" and self.is_in_test:
+            return ast.copy_location(ast.Constant(main_of_job), node)
+        tests = [getattr(node, it) for it in ("test", "subject") if hasattr(node, it)]
+        for test in [node] if isinstance(node, ast.Compare) else tests:
+            # A class's `__module__` is to be equal to it.
+            if not self.is_in_test and "'__module__'" not in ast.dump(test):
+                self.is_in_test = True
+                self.generic_visit(test)
+                self.is_in_test = False
+        return self.generic_visit(node)
 
 
 def text_of(file: str) -> bytes:
@@ -330,7 +360,7 @@ def _import(names: list[str], main: str) -> None:
     is_loading = False
 
 
-def _own_modules() -> dict[str, ModuleType]:
+def own_modules() -> dict[str, ModuleType]:
     """`__main__` comes first, and then what it has imported, so that each imports the rest as it did here."""
     own: dict[str, ModuleType] = {}
     for name, module in loaded().items():

@@ -8,6 +8,7 @@ change to what that leaves out would be lost.
 from __future__ import annotations
 
 import abc
+import collections
 import contextvars
 import ctypes
 import decimal
@@ -31,6 +32,7 @@ from types import (
     CodeType,
     FunctionType,
     GetSetDescriptorType,
+    MappingProxyType,
     MemberDescriptorType,
     ModuleType,
 )
@@ -38,7 +40,7 @@ from typing import Any
 
 import cloudpickle  # type: ignore[import-untyped]
 
-from . import _code, _poison, _sympy
+from . import _code, _poison, _stored_hashes, _sympy
 from ._pickling import PROTOCOL
 
 Reduced = tuple[Any, ...]
@@ -60,6 +62,12 @@ ANNOTATIONS = "__annotate__" if sys.version_info >= (3, 14) else "__annotations_
 OF_FUNCTION = "__defaults__", "__kwdefaults__", "__dict__", "__module__", "__qualname__", "__doc__"
 OF_DECIMALS = "prec", "rounding", "Emin", "Emax", "capitals", "clamp"
 ABSENT = object()
+# What makes each view of a dictionary.
+VIEWS: dict[int, Any] = {id(MappingProxyType): MappingProxyType} | {
+    id(type(getattr(cls(), name)())): getattr(cls, name)
+    for cls in (dict, collections.OrderedDict)
+    for name in ("keys", "values", "items")
+}
 
 
 class Call:
@@ -80,6 +88,8 @@ class Parts:
         self.omitted: dict[int, dict[str, Call]] = {}
         # Jobs of earlier formats have digests of sympy's own pickles.
         self.knows_sympy = True
+        # Those before plan 8 have digests that lack what a view shows, and a dispatcher's attributes.
+        self.knows_views = True
         self._spaces: dict[int, object] = {}
         self._bases: dict[int, type | None] = {}
         self._with_own_way: set[int] = set()
@@ -108,7 +118,7 @@ class Parts:
         if issubclass(cls, ModuleType):
             self._spaces.setdefault(id(vars(it)), Call(vars, it))
             return ModuleType, (it.__name__,), entries(it), None, None, assign
-        if special := _special(it, cls):
+        if special := _special(it, cls) or self._view(it, cls):
             return special
         if self.knows_sympy and id(it) not in self.omitted and (special := _sympy.parts(it)):
             return special
@@ -127,9 +137,6 @@ class Parts:
         cls = type(it)
         if cls is memoryview:
             return _make_memoryview, (it.tobytes(), it.format, it.shape)
-        if cls is FunctionType and it.__code__ is DISPATCH:
-            made = vars(functools.singledispatch(len))
-            return _with_attributes(parts, {k: v for k, v in vars(it).items() if k not in made})
         if issubclass(cls, threading.local):
             return _make_local, (cls, *_arguments_of_local(it)), *parts[2:]
         is_array = cls is getattr(sys.modules.get("numpy"), "ndarray", None)
@@ -150,6 +157,20 @@ class Parts:
         pairs = [*base.items(it)] if pairs is not None else []
         return make, arguments, (items, pairs, state, setter), None, None, _fill_past_methods
 
+    def _view(self, it: Any, cls: Any) -> Reduced | None:
+        """A view must stay one, so that a write to what it shows is seen in it. It raises if it cannot."""
+        numpy: Any = sys.modules.get("numpy")
+        is_array = hasattr(numpy, "ndarray") and issubclass(cls, numpy.ndarray)
+        if is_array and (self.knows_views or cls is numpy.ndarray) and (parts := _array_view(it)):
+            return parts
+        if not self.knows_views:
+            return None
+        if make := VIEWS.get(id(cls)):
+            return make, (*gc.get_referents(it),)
+        if cls is memoryview or is_array or cls is getattr(numpy, "void", None):
+            _refuse_shared(it, "obj" if cls is memoryview else "base")
+        return None
+
     def _reduce(self, it: Any, cls: Any) -> Any:
         """A compiled base, such as `deque`, is asked past the user's class, which may leave out its items."""
         if id(cls) in self._with_own_way and not self._rehashes(it):
@@ -167,7 +188,7 @@ class Parts:
         """The attributes that count whether or not its pickle shows them."""
         # The containers of `collections` have no attributes of their own.
         if cls.__module__ == "collections" or any(it.__module__ in self.own for it in cls.__mro__):
-            kept = _kept_hashes(it)
+            kept = self._kept_hashes(it) if self._rehashes(it) else _kept_hashes(it)
             return {k: v for k, v in attributes_of(it).items() if k not in kept}
         is_whole = all(getattr(cls, name) is getattr(object, name) for name in OWN_WAYS)
         if is_whole or not cls.__dictoffset__ or issubclass(cls, logging.Logger | type):
@@ -186,7 +207,11 @@ class Parts:
 
     def _rehashes(self, it: object) -> bool:
         """Whether it keeps its hash, which may be of addresses, and the user says how it is made anew."""
-        return id(type(it)) in self._with_own_way and bool(_kept_hashes(it))
+        return id(type(it)) in self._with_own_way and bool(self._kept_hashes(it))
+
+    def _kept_hashes(self, it: object) -> list[str]:
+        stored = _stored_hashes.among(type(it), attributes_of(it)) if self.knows_views else []
+        return stored or _kept_hashes(it)
 
     def _is_installed(self, it: Any, name: str) -> bool:
         found: Any = None if it.__module__ in self.own else sys.modules.get(it.__module__)
@@ -206,7 +231,10 @@ class Parts:
         if it.__code__ is DISPATCH:
             # Its closure has a cache, and a count of all the abstract classes' members.
             state = [*it.registry.items()]
-            return functools.singledispatch, (it.__wrapped__,), state, None, None, _register
+            parts = functools.singledispatch, (it.__wrapped__,), state, None, None, _register
+            made = vars(functools.singledispatch(len))
+            added = {k: v for k, v in vars(it).items() if k not in made and self.knows_views}
+            return _with_attributes(parts, added)
         space, used = it.__globals__, {}
         if id(space) not in self._named:
             # It was made by `exec`, perhaps in a copy of a whole notebook.
@@ -261,7 +289,7 @@ def entries(holder: Any) -> dict[str, Any]:
         if name == "__annotations__":
             # To ask for them makes an empty one.
             return type(it) is dict and not it
-        return type(name) is not str or name in MADE or type(it) is _FIELD
+        return type(name) not in (str, _poison.Name) or name in MADE or type(it) is _FIELD
 
     return {name: it for name, it in vars(holder).copy().items() if not is_made(name, it)}
 
@@ -367,8 +395,6 @@ def _special(it: Any, cls: Any) -> Reduced | None:
         return cls, (it.__name__,)
     if sys.version_info >= (3, 12) and cls is typing.TypeAliasType:
         return functools.partial(cls, type_params=it.__type_params__), (it.__name__, it.__value__)
-    if cls is getattr(sys.modules.get("numpy"), "ndarray", None):
-        return _view(it)
     return None
 
 
@@ -417,16 +443,33 @@ def _set_with_attributes(it: Any, all: Any) -> None:
             vars(it)[name] = value
 
 
-def _view(array: Any) -> Reduced | None:
-    """A view must stay one, so that a write to it shows in its base."""
+def _array_view(array: Any) -> Reduced | None:
+    numpy = sys.modules["numpy"]
     base = array.base.obj if type(array.base) is memoryview else array.base
-    if not isinstance(base, type(array) | bytearray):
+    if not isinstance(base, numpy.ndarray | bytearray):
         return None
-    whole = sys.modules["numpy"].asarray(base)
+    whole = numpy.asarray(base)
     if not whole.flags.forc:
         raise ValueError("its copy would have another layout")
-    offset = array.ctypes.data - whole.ctypes.data
-    return _make_view, (array.shape, array.dtype, base, offset, array.strides)
+    layout = array.shape, array.dtype, base, array.ctypes.data - whole.ctypes.data, array.strides
+    if type(array) is numpy.ndarray:
+        return _make_view, layout
+    return _make_view_as, (type(array), *layout), attributes_of(array), None, None, assign
+
+
+def _refuse_shared(view: Any, name: str) -> None:
+    """A copy does only if nothing else can write to what the view shows, which is its attribute of that name."""
+    is_alone = sys.getrefcount(getattr(view, name)) <= 2
+    if (shown := getattr(view, name)) is None:
+        return
+    if type(shown) is memoryview and is_alone:
+        return _refuse_shared(shown, "obj")
+    with suppress(TypeError):
+        if memoryview(shown).readonly:
+            return
+    # An array, or what stands for one, may itself be a view.
+    if not is_alone or (hasattr(shown, "__array_interface__") and shown.base is not None):
+        raise ValueError("its copy would not show what is written to the original")
 
 
 def _cache(cached: Any) -> Reduced:
@@ -541,6 +584,10 @@ def _make_code(data: bytes, lines: list[str]) -> Any:
 
 def _make_view(*arguments: Any) -> Any:
     return sys.modules["numpy"].ndarray(*arguments)
+
+
+def _make_view_as(cls: type, *arguments: Any) -> Any:
+    return sys.modules["numpy"].ndarray.__new__(cls, *arguments)
 
 
 def _make_array(data: bytes, shape: Any, dtype: Any, order: str, is_writable: bool) -> Any:

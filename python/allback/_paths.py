@@ -79,6 +79,16 @@ class Spelling:
         self._given, self._imported, self._compared = {*given}, imported, compared
         self.of = functools.cache(self._of)
 
+    def check_text(self, path: str) -> str | None:
+        """Why a task must not get this path as a text: it would differ from the text that the task makes for that file."""
+        is_project = _has_travelled(path) or _has_travelled(os.path.dirname(path))
+        if self.of(path) == path and is_project and _has_content(path):
+            return (
+                f"the text {path!r}, which is not a task's path to that file in the job's copy. "
+                "Make it `pathlib.Path(...)` or `os.path.relpath(...)`"
+            )
+        return None
+
     def apply_to_arguments(self, size: int) -> None:
         global size_to_respell
         for path in self._given:

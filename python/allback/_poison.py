@@ -1,11 +1,14 @@
 """Poison: what a job has in place of a value that it cannot be given. Any use fails the task."""
 
+import dis
 import mmap
+import sys
+from collections.abc import Collection
 from typing import Any, NoReturn
 
 from .errors import AllbackError
 
-_METHODS = """getattribute setattr delattr dir call iter next reversed len bool hash eq ne lt le gt ge
+_METHODS = """getattribute setattr delattr dir get iter next reversed len bool hash eq ne lt le gt ge
     repr str bytes format index int float complex round trunc floor ceil abs neg pos invert enter exit
     aenter aexit await aiter anext contains getitem setitem delitem fspath buffer instancecheck
     subclasscheck"""
@@ -58,5 +61,37 @@ _NAMES = [*_METHODS.split(), *(side + it for it in _OPERATORS.split() for side i
 _Poison = type("Poison", (), {f"__{name}__": _touch for name in _NAMES})
 
 
-def poison(why: str) -> Any:
-    return Kind(why, (_Poison,), {})()
+def poison(why: str, is_callable: bool = True) -> Any:
+    return Kind(why, (_Poison,), {"__call__": _touch} if is_callable else {})()
+
+
+class Name(str):
+    """The key of a poison. Python calls no code of a value for `is` or `type`, but must compare its name to find it."""
+
+    space: dict[str, Any]
+    __hash__ = str.__hash__
+
+    def __eq__(self, other: object) -> bool:
+        if str.__eq__(self, other) is not True:
+            return False
+        frame, value = sys._getframe(1), self.space.get(self)
+        step = dis.opname[frame.f_code.co_code[frame.f_lasti]]
+        is_harmless = step.startswith(("STORE", "DELETE", "COMPARE", "CONTAINS"))
+        is_own = frame.f_globals.get("__package__") == __package__
+        if type(type(value)) is Kind and not is_harmless and not is_own:
+            _touch(value)
+        return True
+
+    def __reduce__(self) -> tuple[type, tuple[str]]:
+        return str, (str(self),)
+
+
+def guard(space: dict[str, Any], names: Collection[str]) -> None:
+    """Has a task fail that looks up one of these names, until it has given that a value."""
+    for name in [*space] if names else ():
+        # Each is put in anew, to keep their order.
+        key = name
+        if name in names:
+            key = Name(name)
+            key.space = space
+        space[key] = space.pop(name)

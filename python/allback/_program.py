@@ -3,14 +3,12 @@
 from __future__ import annotations
 
 import os
-import pickle
 import sys
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NoReturn, TypeVar
 
-from . import _modules, _native, _pickling
-from ._hashes import KeptHashes
+from . import _modules, _native, _pickling, _reading
 from ._task import Task
 from .errors import AllbackError
 
@@ -68,11 +66,9 @@ class Program:
     def _dumps(
         self, value: object, likeness: _pickling.Likeness = lambda _: None
     ) -> tuple[bytes, Sequence[_native.TableRef]]:
-        hashes = KeptHashes(texts_hash_alike=False)
         is_main = (script := _modules.script()) and os.path.samefile(script, self._file)
 
         def check(it: Any) -> None:
-            hashes.check(it)
             # In the job, `__main__` is the program's file, which may have something else of that name.
             if callable(it) and getattr(it, "__module__", "") == "__main__" and not is_main:
                 raise AllbackError(
@@ -118,7 +114,7 @@ def set_up(folder: str | None) -> None:
         sys.exit(f"error: a program has one `@allback.setup`, but {' and '.join(SETUPS)} have one")
     if is_given and not SETUPS:
         sys.exit("error: the program has been given arguments, but has no `@allback.setup`")
-    args, kwargs = pickle.loads(file.read_bytes()) if is_given else ((), {})
+    args, kwargs = _reading.loads(file.read_bytes()) if is_given else ((), {})
     for function in SETUPS.values():
         function(*args, **kwargs)
 

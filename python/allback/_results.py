@@ -1,29 +1,33 @@
 """Pickled results. They outlast the process that has made them, its hashes of texts, and its copy."""
 
-import os
 import pickle
 from collections.abc import Sequence
 from typing import Any
 
-from . import _modules, _paths, _pickling, _rehashing
+from . import _modules, _paths, _pickling, _reading
 from ._native import TableRef
 
-# This follows the pickle of a result that has objects, and tells how its maker hashed texts.
+# The name of a job's script follows a pickle that names `__main__`, between two of these. Its reader may import that.
+SCRIPT_MARK = b"\0"
+# Jobs with plan 7 or an earlier one put this there, which tells how they hash texts.
 HASHES = hash("allback").to_bytes(8, signed=True) + b"#"
 
 
 def dumps(value: object) -> tuple[bytes, Sequence[TableRef]]:
     data, tables = _pickling.dumps(value)
-    return data + HASHES if pickle.STACK_GLOBAL in data else data, tables
+    if _reading.is_trusting and pickle.STACK_GLOBAL in data:
+        data += HASHES
+    elif _modules.main_of_job and b"__main__" in data:
+        data += SCRIPT_MARK + _modules.main_of_job.encode() + SCRIPT_MARK
+    return data, tables
 
 
 def loads(data: bytes, tables: Sequence[TableRef]) -> Any:
-    if data.endswith(pickle.STOP):
-        # An earlier release has made it, or a prover, or it has no objects.
-        is_fixed = os.environ.get("PYTHONHASHSEED", "random") != "random"
-        hashes_alike = is_fixed or _modules.is_shipped or pickle.STACK_GLOBAL not in data
-    else:
-        hashes_alike = data.endswith(HASHES)
-    if _paths.MARK in data:
-        return _rehashing.loads(data, tables, _paths.adopt, mend=not hashes_alike)
-    return _pickling.loads(data, tables) if hashes_alike else _rehashing.loads(data, tables)
+    script = data.rsplit(SCRIPT_MARK, 2)[1].decode() if data.endswith(SCRIPT_MARK) else None
+    return _reading.loads(
+        data,
+        tables,
+        None if _modules.main_of_job == script else script,
+        _paths.adopt if _paths.MARK in data else None,
+        is_trusted=data.endswith(HASHES) or (_reading.is_trusting and data.endswith(pickle.STOP)),
+    )

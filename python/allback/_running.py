@@ -9,8 +9,8 @@ import posix
 import reprlib
 import sys
 import traceback
-from collections.abc import Sequence
-from typing import NoReturn
+from collections.abc import Callable, Sequence
+from typing import Any, NoReturn
 
 from . import (
     _context,
@@ -25,7 +25,7 @@ from . import (
     _paths,
     _pickling,
     _poison,
-    _rehashing,
+    _reading,
     _threads,
     _unshipped,
 )
@@ -36,7 +36,7 @@ from .errors import AllbackError
 # A verdict's reason is cut at 4 KiB, and a traceback's end matters most.
 TRACEBACK_BYTES = 3200
 ARGUMENTS_CHARACTERS = 300
-# The worker has a pickle begin so if the job's earlier program, which had other hashes, has made it.
+# The worker has a pickle begin so if the job's earlier program, which may have had other hashes, has made it.
 OTHER_HASHES = b"\x80\x02\x80"
 
 _brief = reprlib.Repr()
@@ -46,6 +46,7 @@ _brief.maxstring = _brief.maxother = 100
 def connect() -> None:
     """Joins the worker. It comes before any of the user's code is imported."""
     _native.connect()
+    _reading.is_in_job = True
     # The worker reads only standard error from now on.
     os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
     os.dup2(2, 1)
@@ -88,12 +89,9 @@ def run(
             elif len(arguments) == _paths.size_to_respell or (
                 _paths.MARK in arguments and _paths.names_another_copy(arguments)
             ):
-                mend = arguments.startswith(OTHER_HASHES)
-                args, kwargs = _rehashing.loads(arguments, tables, _paths.respell, mend=mend)[:2]
-            elif arguments[1] != _pickling.PROTOCOL and arguments.startswith(OTHER_HASHES):
-                args, kwargs = _rehashing.loads(arguments, tables)[:2]
-            elif tables or script:
-                args, kwargs = _pickling.loads(arguments, tables, script)[:2]
+                args, kwargs = _read(arguments, tables, script, _paths.respell)
+            elif tables or pickle.STACK_GLOBAL in arguments:
+                args, kwargs = _read(arguments, tables, script, None)
             else:
                 args, kwargs = pickle.loads(arguments)[:2]
             cx = Context(native, name, proof)
@@ -134,6 +132,16 @@ def run(
         if _output.unfinished:
             _output.end_lines()
     return None
+
+
+def _read(
+    arguments: bytes,
+    tables: Sequence[_native.TableRef],
+    script: str | None,
+    respell: Callable[[str], str] | None,
+) -> Any:
+    is_trusted = _reading.is_trusting and not arguments.startswith(OTHER_HASHES)
+    return _reading.loads(arguments, tables, script, respell, is_trusted=is_trusted)[:2]
 
 
 def _is_noted(error: BaseException | None) -> bool:

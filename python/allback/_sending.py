@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import abc
+import functools
 import gc
 import importlib
 import io
@@ -15,17 +16,27 @@ from dataclasses import dataclass
 from graphlib import TopologicalSorter
 from pathlib import PosixPath
 from types import BuiltinMethodType, MethodType
-from typing import Any
+from typing import Any, ClassVar, NamedTuple
 
 import cloudpickle  # type: ignore[import-untyped]
 
-from . import _contents, _modules, _native, _parts, _paths
-from ._hashes import KeptHashes
+from . import (
+    _assignments,
+    _code,
+    _contents,
+    _modules,
+    _native,
+    _parts,
+    _paths,
+    _poison,
+    _reading,
+    _stored_hashes,
+)
 from ._parts import ABSENT, ATOMS, Call, assign
 from ._pickling import PROTOCOL
 from ._poison import poison
 from ._task import TASKS
-from ._variables import Variable, Variables, lineage, spread
+from ._variables import FINDS_OWN_MODULE, FINDS_THE_SCRIPT, Variable, Variables, lineage, spread
 from .errors import AllbackError
 
 # A copy would repeat its draws in every process, and a new one would lose its seed.
@@ -39,6 +50,13 @@ GENERATORS = frozenset(
         "torch.Generator",
     ]
 )
+# Code with one of these words may look a variable up by a text.
+FINDS_BY_TEXT = FINDS_OWN_MODULE | FINDS_THE_SCRIPT
+FINDS_ATTRIBUTES = frozenset(["getattr", "vars", "__dict__", "attrgetter"])
+OTHER_HASHES = (
+    "is made of hashes of texts, and the job keeps those of its first client. Make it at the top of a "
+    "module, or in the `@allback.setup` of an `allback.Program`"
+)
 # Packages tell these by `is`, or a list does.
 SENTINELS = ("argparse", "SUPPRESS"), ("math", "nan"), ("numpy", "nan")
 
@@ -48,7 +66,7 @@ class State:
     """The client's variables, for a process that has imported its modules."""
 
     # One of an earlier format lacks it, and so has this value.
-    knows_sympy = False
+    knows_sympy = knows_views = False
 
     # The digests of a clean import, in the order in which they were taken.
     clean: dict[str, bytes]
@@ -66,12 +84,27 @@ class State:
     # Those that are not sent, and that the job's code may lead to. Earlier formats lack these two.
     reached: Sequence[str] = ()
     sent: Sequence[str] | None = None
+    # The rest came with plan 8. The absolute paths among the texts in the first task's arguments.
+    given_paths: Sequence[str] = ()
+    # The names that the job's code may look up. To guard any other would only slow its module down.
+    looked_up: Collection[str] = ()
+    # Those of the `unnamed` that cannot be called.
+    uncallable: Collection[tuple[str, str]] = ()
+    # For a running job: the names to which the client's code gives what it has from `hash`.
+    of_hashes: Collection[str] = ()
 
     def __post_init__(self) -> None:
-        self.knows_sympy = True
+        self.knows_sympy = self.knows_views = True
 
     @staticmethod
-    def of(variables: Variables, clean: dict[str, bytes], reached: Iterable[str]) -> State:
+    def of(
+        variables: Variables,
+        clean: dict[str, bytes],
+        reached: Iterable[str],
+        words: set[str],
+        given: set[str] | None,
+    ) -> State:
+        """The job's code has these `words`, and its arguments the texts that are `given`, unless it is running."""
         digests = variables.digests
         changed = (it for it in digests if digests[it] != clean.get(it) or it in variables.opaque)
         sent, unfit = spread(changed, variables.needs), dict[str, str]()
@@ -100,7 +133,8 @@ class State:
             elif (name := sender.name_of(value)) and not name.endswith(f" {key}"):
                 references[key] = name
         rest = (it for key, it in variables.all.items() if key not in digests)
-        unnamed = [(it.module, it.path) for it in rest if it.kind == "name" and "." not in it.path]
+        left = [it for it in rest if it.kind == "name" and "." not in it.path]
+        unnamed = [(it.module, it.path) for it in left]
         names = ((name, *name.split(".")) for name in _modules.loaded() if "." in name)
         submodules = [
             name
@@ -109,32 +143,66 @@ class State:
         ]
         data, keys = file.getvalue(), {*variables.all}
         kept = [key for key in reached if key not in sent]
-        return State(
+        state = State(
             clean, variables.needs, keys, data, references, unnamed, submodules, kept, [*sent]
         )
+        state.given_paths = sorted(filter(_paths.absolute, given or ()))
+        words = words | variables.words
+        state.looked_up = {
+            it.path
+            for it in variables.all.values()
+            if it.path in words
+            or words & FINDS_BY_TEXT
+            or (
+                words & FINDS_ATTRIBUTES and it.module not in (variables.imports.script, "__main__")
+            )
+        }
+        state.uncallable = {(it.module, it.path) for it in left if not callable(it.value)}
+        if given is None and "hash" in words:
+            tops = (
+                it for _, text in _assignments.texts(variables.imports) for it in _code.of(text)
+            )
+            state.of_hashes = _stored_hashes.made_of_hashes(
+                [it for top in tops for it in _code.codes(top)]
+            )
+        return state
 
     def restore(
-        self, imports: _modules.Imports, copy: str, paths: Collection[str]
+        self,
+        imports: _modules.Imports,
+        copy: str,
+        paths: Collection[str],
+        as_client: dict[str, bytes] | None,
     ) -> _paths.Spelling:
-        """The job's arguments have these `paths`."""
-        spelling, families = self._assign(Variables(imports, copy), paths)
+        """The job's arguments have these `paths`.
+
+        If this process hashes texts in another way than the client, `as_client` has the digests of an import that does not.
+        """
+        spelling, families = self._assign(Variables(imports, copy), paths, as_client)
         _order_subclasses(families)
+        for why in filter(None, map(spelling.check_text, self.given_paths)):
+            raise AllbackError(f"the job's arguments have {why}")
         return spelling
 
     def _assign(
-        self, here: Variables, paths: Collection[str]
+        self, here: Variables, paths: Collection[str], as_client: dict[str, bytes] | None
     ) -> tuple[_paths.Spelling, list[Variable]]:
-        here.parts.knows_sympy = self.knows_sympy
+        here.parts.knows_sympy, here.parts.knows_views = self.knows_sympy, self.knows_views
         here.digest(self.clean)
-        differing = (key for key, it in self.clean.items() if here.digests.get(key) != it)
-        unsteady = spread((key for key in differing if key in self.keys), self.needs)
+        differing = {key for key, it in self.clean.items() if here.digests.get(key) != it}
+        rehashed = {key for key in differing if as_client and as_client.get(key) == self.clean[key]}
+        causes = spread(
+            (key for key in self.clean if key in differing - rehashed and key in self.keys),
+            self.needs,
+        )
+        unsteady = {key: _why_unsteady(here, cause) for key, cause in causes.items()}
         texts = here.digester.texts_in_copy
         # Such a folder is given to a task for its output more often than it is compared.
         beside_code = {str(it) for file in here.files() for it in PosixPath(file).parents}
         changed = [*self.clean] if self.sent is None else self.sent
         imported = texts(changed).union(*(here.paths_in_copy(key) for key in changed))
         spelling = _paths.Spelling(paths, imported, texts(self.reached) - beside_code)
-        receiver = _Receiver(self.data, here, unsteady, spelling)
+        receiver = _Receiver(self.data, here, unsteady, rehashed, spelling)
         for name in self.submodules:
             importlib.import_module(name)
         for key in here.all.keys() - self.keys:
@@ -143,21 +211,49 @@ class State:
                 _set(here.all[key], ABSENT)
         for module, name in self.unnamed:
             why = f"`{module}.{name}` has not travelled, since no code of the job names it"
-            assign(sys.modules[module], {name: poison(why)})
+            assign(sys.modules[module], {name: poison(why, (module, name) not in self.uncallable)})
         sent = receiver.variables()
         now, poisons = here.all | {it.key: it for it in sent}, dict[int, object]()
+        if self.knows_views:
+            receiver.refuse_hashes(now, self.of_hashes if as_client else ())
+            receiver.guard_parts(self.looked_up)
+        lost = {
+            key: receiver.lost[cause] for key, cause in spread(receiver.lost, self.needs).items()
+        }
+        guarded = [*self.unnamed]
         # A package's container cannot be poisoned, and is as the imports leave it.
-        for key in (it for it in unsteady if ".<contents of " not in it):
-            if key not in now or (now[key].kind == "subclasses" and unsteady[key] == key):
-                raise AllbackError(receiver.why(key))
-            if key in self.references:
+        for key, why in (lost | unsteady).items():
+            is_contents = ".<contents of " in key
+            if is_contents if key in unsteady else key not in now:
+                continue
+            if (
+                key not in now
+                or is_contents
+                or (now[key].kind == "subclasses" and causes.get(key) == key)
+            ):
+                raise AllbackError(why)
+            if key in self.references and key in unsteady:
                 reference = self.references[key]
                 value = receiver.persistent_load(reference) if type(reference) is str else reference
             else:
                 # One for each object, so that `is` holds.
-                value = poisons.setdefault(id(now[key].value), poison(receiver.why(key)))
+                value = poisons.setdefault(
+                    id(now[key].value), poison(why, callable(now[key].value))
+                )
             _set(now[key], value)
+            if type(type(value)) is _poison.Kind:
+                guarded.append(now[key][:2])
+        holders = here.modules | {"builtins": sys.modules["builtins"]}
+        for module, holder in holders.items() if self.knows_views else ():
+            _poison.guard(
+                vars(holder),
+                {name for it, name in guarded if it == module and name in self.looked_up},
+            )
         return spelling, [it for it in sent if it.kind == "subclasses"]
+
+
+class _OfAPath(str):
+    """The text of a `Path`."""
 
 
 class _Sender(cloudpickle.Pickler):  # type: ignore[misc]
@@ -172,7 +268,7 @@ class _Sender(cloudpickle.Pickler):  # type: ignore[misc]
             for key, it in variables.all.items()
             if key in kept and "." not in it.path and _may_be_a_sentinel(it.value)
         }
-        self._hashes = KeptHashes()
+        self._interned: dict[str, str] = {}
         self._transparent = _native.Digester("", "")
         # The variable that is being pickled.
         self.key = ""
@@ -191,7 +287,9 @@ class _Sender(cloudpickle.Pickler):  # type: ignore[misc]
 
     def persistent_id(self, it: Any) -> str | None:
         if id(cls := type(it)) in ATOMS:
-            return self._constants.get(id(it)) or (_paths.absolute(it) and f"path {it}")
+            return self._constants.get(id(it)) or (self._of_text(it) if cls is str else None)
+        if cls is _OfAPath:
+            return f"path {it}"
         name = self.name_of(it) or self._constants.get(id(it))
         if name and name.startswith("module "):
             self.packages.add(name.split()[1].partition(".")[0])
@@ -203,17 +301,25 @@ class _Sender(cloudpickle.Pickler):  # type: ignore[misc]
             self.tables.setdefault(id(it), (self.key, it))
         return name
 
+    def _of_text(self, it: str) -> str | None:
+        if _paths.absolute(it):
+            return f"text {it}"
+        # A program may tell such a one by `is`. The slice is a copy, so that to ask changes nothing.
+        if 1 < len(it) < 4096 and sys.intern(f"{it}."[:-1]) is it:
+            return self._interned.setdefault(it, f"interned {it}")
+        return None
+
     def reducer_override(self, it: Any) -> Any:
         cls, variables = type(it), self._variables
         if cls is Variable:
             self.key = it.key
-            value = Call(poison, self._unfit[it.key]) if it.key in self._unfit else it.value
+            value = Call(_lose, self._unfit[it.key]) if it.key in self._unfit else it.value
             return _receive, (Call(_expect, it.key), *it._replace(value=value))
         if cls is Call:
             return NotImplemented
         if cls is PosixPath:
             # In one piece, so that the receiver can tell where it leads.
-            return cls, (str(it),)
+            return cls, (_OfAPath(it) if _paths.absolute(it) else str(it),)
         if issubclass(cls, type) and (variables.digester.place(it) or " ")[0].endswith("<class>"):
             return _parts.make_class, _parts.shape(it)
         # A method would be looked up in the poison as it is unpickled.
@@ -226,11 +332,10 @@ class _Sender(cloudpickle.Pickler):  # type: ignore[misc]
         elif isinstance(parts, str):
             return super().reducer_override(it) if issubclass(cls, type) else NotImplemented
         else:
-            self._hashes.check(it)
             self.weakly_held += _weakly_held(it)
             return variables.parts.to_send(it, parts)
         why = f"`{self.key}` has a {names[0].removeprefix('builtins.')}, which {problem}"
-        return poison, (f"{why}. {variables.cure(self.key)}",)
+        return _lose, (f"{why}. {variables.cure(self.key)}",)
 
     def _draws_anew(self, generator: object) -> bool:
         return type(generator) is random.SystemRandom or bool(self.name_of(generator))
@@ -261,15 +366,37 @@ class _Sender(cloudpickle.Pickler):  # type: ignore[misc]
         return bool(found)
 
 
+class _Refused(str):
+    """A text that no task may get. It can be a key until its place is known, which poison cannot."""
+
+
+class _Mark(NamedTuple):
+    value: object
+    key: str
+    why: str
+
+
 class _Receiver(pickle.Unpickler):
-    # The variable that is being unpickled.
+    # The variable that is being unpickled, and all that have been.
     key = ""
+    keys: ClassVar[dict[int, str]] = {}
+    # What stands for the values that could not travel, by its address.
+    marks: ClassVar[dict[int, _Mark]] = {}
 
     def __init__(
-        self, data: bytes, here: Variables, unsteady: dict[str, str], spelling: _paths.Spelling
+        self,
+        data: bytes,
+        here: Variables,
+        unsteady: dict[str, str],
+        rehashed: set[str],
+        spelling: _paths.Spelling,
     ) -> None:
+        """The variables that are `rehashed` are right, but may have their parts in another order than the client's."""
         super().__init__(io.BytesIO(data))
-        self._here, self._unsteady, self._spelling = here, unsteady, spelling
+        self._here, self._unsteady, self._rehashed = here, unsteady, rehashed
+        self._spelling, self._check_text = spelling, functools.cache(spelling.check_text)
+        # Why each of these variables must not be used.
+        self.lost: dict[str, str] = {}
 
     def variables(self) -> list[Variable]:
         try:
@@ -277,20 +404,57 @@ class _Receiver(pickle.Unpickler):
         except Exception as error:
             raise AllbackError(f"`{self.key}` cannot be unpickled: {error}") from error
 
-    def why(self, key: str) -> str:
-        cause = self._unsteady[key]
-        if cause not in self._here.all:
-            return f"`{cause}` is made by the client's import, but not by this worker's"
-        return f"`{cause}` has another value at each import. {self._here.cure(cause)}"
+    def refuse_hashes(self, now: dict[str, Variable], names: Collection[str]) -> None:
+        """Loses the variables with a stale hash. The client has made those of these `names` with other hashes."""
+        memo: dict[int, Any] = self.memo.copy()
+        made = [*map(memo.__getitem__, sorted(memo))]
+        stale = {
+            id(it): _stored_hashes.why(it, name)
+            for it, name in _reading.stale_among(made)
+            if not _reading.has_own_way(type(it))
+        }
+        key = ""
+        for it in made if stale or names else ():
+            key = self.keys.get(id(it), key) if type(it) is str else key
+            if id(it) in stale:
+                self.lost[key] = f"`{key}` cannot be copied: {stale[id(it)]}"
+            elif names and key in now and now[key].kind == "name" and not callable(now[key].value):
+                numbers = _reading.numbers_in([it])
+                is_named = now[key].path.rpartition(".")[2] in names
+                if is_named or any(abs(number) >= _stored_hashes.WHOLE for number in numbers):
+                    self.lost[key] = f"`{key}` {OTHER_HASHES}"
+
+    def guard_parts(self, looked_up: Collection[str]) -> None:
+        """Has a task fail where it looks up a mark: by its own name if it has one, and otherwise by its variable's."""
+        self.memo.clear()
+        marks = self.marks
+        for holder in gc.get_referrers(*(it.value for it in marks.values())) if marks else ():
+            named: dict[str, _Mark] = {}
+            # Python hides an error that is raised as it looks into a class.
+            if type(holder) is dict and ("__module__" not in holder or "__name__" in holder):
+                named = {
+                    k: marks[id(v)] for k, v in holder.items() if id(v) in marks and type(k) is str
+                }
+                holder.update({name: poison(it.why) for name, it in named.items()})
+                _poison.guard(holder, named.keys() & looked_up if "__spec__" in holder else named)
+            for part in gc.get_referents(holder) if type(holder) not in (_Mark, Variable) else ():
+                if mark := marks.get(id(part)):
+                    self.lost[mark.key] = mark.why
 
     def persistent_load(self, name: str) -> Any:
         kind, rest = name.split(" ", 1)
-        if kind == "path":
+        if kind == "interned":
+            return sys.intern(rest)
+        if kind == "text" and (why := self._check_text(rest)):
+            return _mark(_Refused(rest), f"`{self.key}` has {why}")
+        if kind in ("path", "text"):
             return self._spelling.of(rest)
         if kind in ("kept", "constant"):
             number, key = rest.split(" ", 1) if kind == "kept" else ("", rest)
             if key in self._unsteady:
-                return poison(self.why(key))
+                return poison(self._unsteady[key])
+            if key in self._rehashed and number not in ("", "0"):
+                return _lose(f"`{self.key}` has a part of `{key}`, which {OTHER_HASHES}")
             return self._here.digester.at(key, int(number)) if number else self._here.all[key].value
         module, _, path = rest.partition(" ")
         found = importlib.import_module(module)
@@ -328,8 +492,23 @@ def _sentinels_of_packages() -> dict[int, str]:
     return {id(value): "variable {} {}".format(*it) for it, value in found if value is not ABSENT}
 
 
+def _why_unsteady(here: Variables, key: str) -> str:
+    if key not in here.all:
+        return f"`{key}` is made by the client's import, but not by this worker's"
+    return f"`{key}` has another value at each import. {here.cure(key)}"
+
+
 def _expect(key: str) -> None:
-    _Receiver.key = key
+    _Receiver.key = _Receiver.keys[id(key)] = key
+
+
+def _lose(why: str) -> Any:
+    return _mark(poison(why), why)
+
+
+def _mark(it: object, why: str) -> Any:
+    _Receiver.marks[id(it)] = _Mark(it, _Receiver.key, why)
+    return it
 
 
 def _receive(_: None, *fields: Any) -> Variable:

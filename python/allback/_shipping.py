@@ -87,6 +87,7 @@ def gather(
         if (path := library.removesuffix(" (deleted)")) != library and os.path.exists(path):
             raise AllbackError(f"{path} has been rebuilt since it was loaded: restart this program")
     imports = Imports.here(modules_with_tasks())
+    imports.as_main = True
     program, start = _native.Program(), os.getcwd()
     for path in map(os.path.abspath, data):
         for it in _with_target(path):
@@ -147,10 +148,11 @@ def gather(
         _hashes.secret().hex(),
         os.environ.get("PYTHONHASHSEED"),
         sys.flags.optimize,
+        given is None,
     )
     # Those that no code names must not make it another job.
     variables.digest_flags()
-    state = State.of(variables, clean, reached)
+    state = State.of(variables, clean, reached, words, given and given.texts)
     versions, values = _packages.versions(), (variables.all[key].value for key in reached)
     plan = _job.Plan(
         imports,

@@ -125,7 +125,9 @@ class Variables:
         self._mentions: dict[str, Mentions] = {}
         # Those of the variable that is being digested.
         self._now = Mentions()
-        self.digester = _native.Digester(self.copy, self.imports.script)
+        self.digester = _native.Digester(
+            self.copy, "" if self.imports.as_main else self.imports.script
+        )
         for key, it in self.all.items():
             if it.kind == "class":
                 self.digester.claim(key, it.value)
@@ -217,12 +219,12 @@ class Variables:
     def cure(self, key: str) -> str:
         module, path, *_ = self.all[key]
         if module in self.imports.typed_in or module not in self.modules:
-            return "Make it in the task, or pass it as an argument"
+            return "Make it in the task, or in the `@allback.setup` of an `allback.Program`"
         names = [*self.imports.stays_behind.get(module, []), path.partition(".<")[0]]
         holder = "" if module == self.imports.script else f"{module}."
         return (
-            "If each process is to have what its own import makes, say "
-            f"`{holder}__stays_behind__ = {names}`. Otherwise pass it as an argument"
+            "Pass it as an argument, or make it in the `@allback.setup` of an `allback.Program`. "
+            f"If each process is to have what its own import makes, say `{holder}__stays_behind__ = {names}`"
         )
 
     def describe(self, it: Any) -> Any:

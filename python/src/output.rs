@@ -7,6 +7,7 @@ use ciborium::Value;
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
+use rustc_hash::FxHashSet;
 
 use crate::table::{self, TableRef};
 
@@ -55,7 +56,7 @@ const BIG_NEGATIVE: u64 = 3;
 /// A result, the tables in it, and more bytes than it takes once it is encoded.
 pub(crate) fn encode(value: &Bound<PyAny>) -> PyResult<(Body, Vec<TableRef>, usize)> {
     let mut room = MAX_PAYLOAD_BYTES;
-    if let Some(plain) = plain(value, PLAIN_DEPTH, &mut room) {
+    if let Some(plain) = plain(value, PLAIN_DEPTH, &mut room, &mut FxHashSet::default()) {
         // A number has used up one byte of the room, and may take nine.
         return Ok((Body::Plain(plain), Vec::new(), 9 * (MAX_PAYLOAD_BYTES - room)));
     }
@@ -84,10 +85,15 @@ pub(crate) fn decode_own(py: Python, Output(body, tables): Output) -> PyResult<B
     decode(py, body, table::wrap(tables))
 }
 
-/// The value, if it would come back exactly as it is. A tuple or a subclass would not.
+/// The value, if it would come back exactly as it is. A tuple or a subclass would not, nor a list that it has twice.
 ///
-/// It must also fit in so many bytes of `room`: a part that is shared is written out each time.
-fn plain(value: &Bound<PyAny>, depth: u32, room: &mut usize) -> Option<Value> {
+/// It must also fit in so many bytes of `room`: a text that is shared is written out each time.
+fn plain(
+    value: &Bound<PyAny>,
+    depth: u32,
+    room: &mut usize,
+    met: &mut FxHashSet<usize>,
+) -> Option<Value> {
     let text = value.cast_exact::<PyString>().map_or(Some(0), |text| text.len().ok())?;
     *room = room.checked_sub(1 + text)?;
     Some(if value.is_none() {
@@ -104,13 +110,13 @@ fn plain(value: &Bound<PyAny>, depth: u32, room: &mut usize) -> Option<Value> {
     } else if let Ok(text) = value.cast_exact::<PyString>() {
         text.to_str().ok()?.into()
     } else if let Ok(list) = value.cast_exact::<PyList>() {
-        let depth = depth.checked_sub(1)?;
-        Value::Array(list.iter().map(|item| plain(&item, depth, room)).collect::<Option<_>>()?)
+        let depth = depth.checked_sub(1).filter(|_| met.insert(value.as_ptr() as usize))?;
+        Value::Array(list.iter().map(|item| plain(&item, depth, room, met)).collect::<Option<_>>()?)
     } else {
-        let depth = depth.checked_sub(1)?;
+        let depth = depth.checked_sub(1).filter(|_| met.insert(value.as_ptr() as usize))?;
         let entry = |(key, value): (Bound<PyAny>, _)| {
-            let key = plain(&key, depth, room).filter(Value::is_text);
-            Some((key?, plain(&value, depth, room)?))
+            let key = plain(&key, depth, room, met).filter(Value::is_text);
+            Some((key?, plain(&value, depth, room, met)?))
         };
         let dict = value.cast_exact::<PyDict>().ok()?;
         let has = |key| dict.contains(key).unwrap_or(false);

@@ -17,7 +17,7 @@ import allback
 
 TERM = """
 class Term:
-    def __init__(self, name): self.name, self.next, self.h = name, set(), hash(%s) ^ 1
+    def __init__(self, name): self.name, self.next, self.h = name, set(), hash(%s)
     def __hash__(self): return self.h
     def __eq__(self, other): return self.name == other.name
 """
@@ -295,6 +295,7 @@ def test_what_a_test_patches_reaches_its_job(bare):
     [
         ("name", True, "True True"),
         ("name", False, "`Term.h` keeps a hash"),
+        ("name) ^ (1", True, "`Term.h` keeps a hash"),
         ("(type(self), name)", True, "`Term.h` keeps a hash"),
     ],
 )

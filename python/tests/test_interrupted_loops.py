@@ -4,13 +4,13 @@ import pytest
 from test_right_code import put
 
 import allback
-from allback import _pickling
+from allback import _results
 
 WORK = """
     import asyncio, allback
     @allback.task
     def count(cx):
-        for n in range(3): cx.emit(n)
+        for n in range(3): cx.emit((n,))
     @allback.task
     def search(cx):
         async def tries():
@@ -22,18 +22,18 @@ WORK = """
 """
 
 
-def test_an_interrupt_while_a_result_is_checked_does_not_drop_it(monkeypatch):
+def test_an_interrupt_while_a_result_is_read_does_not_drop_it(monkeypatch):
     def interrupt_once(*_):
-        monkeypatch.setattr(_pickling, "dumps_noting", usual)
+        monkeypatch.setattr(_results, "loads", usual)
         raise KeyboardInterrupt
 
     put({"work.py": WORK})
     with allback.LocalCluster(1, modules=["./work.py"], ship=False) as cluster:
-        results, usual = cluster.submit_json("job", "count", None).results(), _pickling.dumps_noting
-        monkeypatch.setattr(_pickling, "dumps_noting", interrupt_once)
+        results, usual = cluster.submit_json("job", "count", None).results(), _results.loads
+        monkeypatch.setattr(_results, "loads", interrupt_once)
         with pytest.raises(KeyboardInterrupt):
             next(results)
-        assert [*results] == [0, 1, 2]
+        assert [*results] == [(0,), (1,), (2,)]
 
 
 def test_an_async_generator_that_is_dropped_in_a_scope_fails_its_run():

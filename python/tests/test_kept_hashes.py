@@ -67,7 +67,7 @@ SYMBOLS = {}
 class Symbol:
     def __init__(self, name, type):
         self.name, self.type, self.weight = name, type, 1
-        self._hash = hash(f"{name}:{type}")
+        self._hash = hash((name, type))
         SYMBOLS[name] = self
     def __hash__(self): return self._hash
     def __eq__(self, other): return (self.name, self.type) == (other.name, other.type)
@@ -122,3 +122,106 @@ if __name__ == "__main__":
     own, later = (output("main.py", env={**join_env(bare), "PYTHONHASHSEED": it}) for it in "12")
     assert own == "[2, 1]"
     assert later == own or "keeps a hash" in later
+
+
+TERM = """
+import allback, dataclasses, functools, sys, typing
+{}
+    def __eq__(s, o): return s.n == o.n
+@allback.task
+def make(cx): return T("x")
+@allback.task
+def find(cx, given): return T("x") in given
+if __name__ == "__main__":
+    client = allback.Client()
+    try:
+        if sys.argv[1:]: print(T("x") in {{*client.submit(sys.argv[1], make).results()}})
+        else: print(*client.run(find, {{T("x")}}).results)
+    except (allback.AllbackError, TypeError) as error: print("refused", error)
+"""
+STORES = "class T:\n    def __init__(s, n):\n        s.n = n\n        s.h = %s\n    def __hash__(s): return %s"
+# In each, `KEY` is what is hashed.
+KINDS = {
+    "plain": STORES % ("hash(KEY)", "s.h"),
+    "mixed": STORES % ("31 * hash(KEY) + 1", "s.h"),
+    "cut": STORES % ("hash(KEY) % 1000003 + 2", "s.h"),
+    "altered": STORES % ("hash(KEY)", "hash((s.h, 1))"),
+    "helper": "def digest(n): return hash(KEY)\n" + STORES % ("digest(n)", "s.h"),
+    "slots": """
+@dataclasses.dataclass(frozen=True, slots=True)
+class T:
+    n: str
+    h: int = dataclasses.field(init=False)
+    def __post_init__(s):
+        n = s.n
+        object.__setattr__(s, "h", hash(KEY))
+    def __hash__(s): return s.h""",
+    "a state of its own": STORES % ("hash(KEY)", "s.h")
+    + "\n    def __setstate__(s, it): vars(s).update(it)",
+    "in a key": STORES % ("hash(KEY), 1", "hash(s.h)"),
+    "a field": """
+def T(n): return Made(n, hash(KEY))
+@dataclasses.dataclass(frozen=True)
+class Made:
+    n: str
+    h: int""",
+    "a factory": """
+def T(n): return Made(n, hash(KEY))
+class Made:
+    def __init__(s, n, h): s.n, s.h = n, h
+    def __hash__(s): return s.h""",
+    "a named tuple": """
+def T(n): return Made(n, hash(KEY))
+class Made(typing.NamedTuple):
+    n: str
+    h: int
+    def __hash__(s): return s.h""",
+}
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_hash_of_an_address_is_refused(bare, kind):
+    put({"main.py": TERM.format(KINDS[kind].replace("KEY", "(n, T)"))})
+    assert "keeps a hash" in output("main.py", env=join_env(bare))
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_later_client_is_refused_a_hash_of_a_text(bare, kind):
+    put({"main.py": TERM.format(KINDS[kind].replace("KEY", "n"))})
+    own, later = (
+        output("main.py", kind, env={**join_env(bare), "PYTHONHASHSEED": it}) for it in "12"
+    )
+    assert own == "True" or (kind in ("mixed", "cut", "in a key") and "keeps a hash" in own)
+    assert later.startswith("refused")
+
+
+def test_the_line_that_the_error_gives_opens_a_stored_result(bare):
+    def said(cure, seed):
+        put({"main.py": TERM.format(KINDS["mixed"].replace("KEY", "n") + cure)})
+        read = (
+            "import allback, main; print(main.T('x') in {*allback.Client().job('cured').results()})"
+        )
+        words = ["-c", read] if cure else ["main.py", "cured"]
+        return output(*words, env={**join_env(bare), "PYTHONHASHSEED": seed})
+
+    cure = said("", "1").split("`")[-2]
+    assert said(f"\n    {cure}", "2") == "True"
+
+
+def test_a_later_client_runs_no_constructor(bare):
+    code = """
+import allback
+@allback.task
+def make(cx): return made()
+if __name__ == "__main__": print(shown(*allback.Client().submit("counted", make).results()), Var.count)
+"""
+    put(
+        {
+            "main.py": VARIABLES.replace("hash(self.id)", "hash(name)")
+            .replace(".id ==", ".name ==")
+            .replace("other.id", "other.name")
+            + code
+        }
+    )
+    said = [output("main.py", env={**join_env(bare), "PYTHONHASHSEED": it}) for it in "12"]
+    assert said == ["y=2 x=1 0"] * 2

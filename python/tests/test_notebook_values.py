@@ -336,11 +336,11 @@ def answer(): return [rules.cost(Term()), Term().size]
         ("hash(name)", "'p'", "", "True"),
         ("hash(('Term', *name))", "('p', 'q')", "", "True"),
         ("hash(('Term', tuple(name)))", "['p', 'q']", "", "True"),
-        ("hash(name) ^ 1", "'p'", "", "True"),
+        ("hash(name) ^ 1", "'p'", "", "`Term.h` keeps a hash"),
         ("hash((type(self), name))", "'p'", "", "`Term.h` keeps a hash"),
         ("hash((Term, name)) ^ 1", "'p'", "", "`Term.h` keeps a hash"),
         ("hash(name)", "int", "", "`Term.h` keeps a hash"),
-        ("hash(name) ^ 1", "(1, 2)", "", "True"),
+        ("hash(name) ^ 1", "(1, 2)", "", "`Term.h` keeps a hash"),
         ("hash(name) ^ 1", "'p'", "def __reduce__(self): return Term, (self.name,)", "True"),
         ("int.from_bytes(name.encode() * 7)", "'p'", "", "True"),
     ],
@@ -644,7 +644,7 @@ def test_a_change_that_cannot_travel_is_refused(bare):
 def test_a_copy_does_not_travel_without_the_pool_that_has_its_original(bare):
     put({"rules.py": "class Term: pass\nPOOL = [Term(), (n for n in ())]"})
     code = "import rules\nP = rules.POOL[0]\ndef answer(): return P in rules.POOL"
-    assert client(bare, code + END) == "True"
+    assert "`rules.POOL` has a generator" in client(bare, code + END)
 
 
 @pytest.mark.parametrize("is_in_file", [True, False])
@@ -1042,9 +1042,10 @@ def test_a_seed_that_cannot_be_told_from_draws_fails_the_job(bare):
         ("import allback, base, rules", "rules.ask()", "`base.BASE` has"),
         ("import allback, rules, later", "later.rules.ask()", "`base.BASE` has"),
         ("import rules, allback", "rules.ask()", "`base.BASE` has"),
-        ("import allback, rules, base", "base.BASE is None", "True"),
-        ("import allback, base, rules", "base.BASE is None", "True"),
-        ("import rules, base, allback", "base.BASE is None", "True"),
+        ("import allback, rules, base", "base.use.__name__", "True"),
+        ("import allback, rules, base", "base.BASE is None", "`base.BASE` has"),
+        ("import allback, base, rules", "base.BASE is None", "`base.BASE` has"),
+        ("import rules, base, allback", "base.BASE is None", "`base.BASE` has"),
         ("import allback, base, rules; base.use(); base.use()", "rules.ask()", "`base.BASE` has"),
     ],
 )

@@ -115,7 +115,7 @@ TOP, DEFAULT = {kind}(HERE), {kind}(HERE / "problems")
 @allback.task
 def save(cx): return TOP and [Path(it, "proof").write_text("qed") for it in OUT]
 if __name__ == "__main__":
-    OUT = {kind}(os.getcwd()), {kind}(os.path.abspath("problems"))
+    OUT = Path(os.getcwd()), Path(os.path.abspath("problems"))
     print(run(save))
 """
     assert said(bare, script) == "[3, 3]"
@@ -134,13 +134,13 @@ if __name__ == "__main__": print(run(first))
     assert said(bare, script) == "2"
 
 
-def test_a_set_of_texts_has_those_below_the_folder_in_the_arguments(bare):
+def test_a_set_of_paths_has_those_below_the_folder_in_the_arguments(bare):
     script = """
 @allback.task
-def look(cx, folder): return f"{folder}/a.cnf" in SOLVED
+def look(cx, folder): return folder / "a.cnf" in SOLVED
 if __name__ == "__main__":
-    folder = f"{HERE}/problems"
-    SOLVED = {f"{folder}/a.cnf"}
+    folder = HERE / "problems"
+    SOLVED = {folder / "a.cnf"}
     print(run(look, folder))
 """
     assert said(bare, script) == "True"
@@ -157,12 +157,12 @@ def first(cx, given):
     with cx.scope(then): cx.spawn(second, given)
 @allback.task
 def second(cx, given):
-    for path in __file__, given:
+    for path in __file__, str(given):
         cx.spawn_once(path, solve)
         cx.wait_for((path, 2, path), solve)
     cx.wait_for(f"file {__file__}", solve)
 if __name__ == "__main__":
-    job = allback.Client().submit_keeping_lemmas("either path", first, __file__)
+    job = allback.Client().submit_keeping_lemmas("either path", first, Path(__file__))
     keys = (__file__, 2, __file__), f"file {__file__}"
     print(job.wait().counters["solved"], *(job.lemma(it) and job.lemma(it).results for it in keys))
 """

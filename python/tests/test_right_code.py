@@ -131,7 +131,7 @@ def test_a_process_that_is_replaced_has_its_files_as_they_were(bare):
         def give_up(cx): return "gave up"
     """
     put({"work.py": work})
-    code = "import work\njob = client.submit('spin', work.spin, work.__file__)\nprint(job.wait(60).verdict)"
+    code = "import pathlib, work\njob = client.submit('spin', work.spin, pathlib.Path(work.__file__))\nprint(job.wait(60).verdict)"
     assert client(bare, code) == "done"
 
 

@@ -250,7 +250,7 @@ def test_the_file_of_a_module_on_the_path_is_the_one_that_has_travelled(bare, tm
 
 
 WITH_A_CHILD = """
-import multiprocessing, os, sys, allback
+import multiprocessing, os, pathlib, sys, allback
 sys.path.insert(0, %r)
 import beside
 
@@ -262,7 +262,7 @@ def ask(cx, how, edited):
 
 if __name__ == "__main__":
     with allback.Client(sys.argv[1], credentials=sys.argv[2], ship=True) as client:
-        print(*client.run(ask, "forkserver", beside.__file__).results)
+        print(*client.run(ask, "forkserver", pathlib.Path(beside.__file__)).results)
 """
 
 

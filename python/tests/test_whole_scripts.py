@@ -118,11 +118,12 @@ if __name__ == "__main__":
     compare()
 """,
     "a path in a changed variable and in an argument": """
-DEPTH = {os.path.abspath(__file__): 0}
+from pathlib import Path
+DEPTH = {Path(__file__).resolve(): 0}
 @allback.task
 def look(cx, path): return DEPTH.get(path)
 if __name__ == "__main__":
-    DEPTH[path := os.path.abspath(__file__)] = 9
+    DEPTH[path := Path(__file__).resolve()] = 9
     print(allback.Client().run(look, path).results == [9])
 """,
     "a flag that no code names": """
@@ -231,15 +232,14 @@ def goals(cx): cx.spawn(prove, Term("refl"))
 @allback.task
 def prove(cx, goal):
     assert sys.argv[1] != "park"
-    return goal, goal in AXIOMS
+    return goal in AXIOMS
 if __name__ == "__main__":
     client = allback.Client()
     if sys.argv[1] == "park":
         client.submit("terms", goals, on_failure="park").wait(60, check=False)
     else:
         if sys.argv[1] == "retry": client.job("terms").retry(goals)
-        [(goal, is_proved)] = client.job("terms").results()
-        print(is_proved, goal in AXIOMS)
+        print(*client.job("terms").results())
 """
 
 
@@ -356,11 +356,11 @@ def test_a_task_sees_its_childs_failure_though_its_worker_was_to_ignore_children
     assert output("-c", ignoring, sys.executable, "-c", code) == "1"
 
 
-def test_kept_hashes_suit_a_later_client_and_its_new_program(bare):
+def test_kept_hashes_suit_a_jobs_new_program(bare):
     put({"main.py": TERMS})
     env = {**join_env(bare), "PYTHONHASHSEED": "random"}
-    said = [output("main.py", verb, env=env) for verb in ("park", "retry", "read")]
-    assert said == ["", "True True", "True True"]
+    said = [output("main.py", verb, env=env) for verb in ("park", "retry")]
+    assert said == ["", "True"]
 
 
 @pytest.mark.parametrize("kind", ["sort", "sort + '!'"])
@@ -385,7 +385,7 @@ def test_a_later_client_gives_no_result_the_hash_of_another(bare, kind):
     env = {**join_env(bare), "PYTHONHASHSEED": "random"}
     output("main.py", env=env)
     said = output("main.py", "read", env=env)
-    assert ("True" if kind == "sort" else "`Term._hash` keeps a hash") in said
+    assert "`Term._hash` keeps a hash" in said
 
 
 def test_a_placeholder_over_the_limit_on_files_kills_no_worker():

@@ -126,7 +126,8 @@ impl Host {
         let names = all().filter_map(|it| it.name()).collect();
         let respelt = all().filter(|_| copies.first().unwrap_or(&common).has_clients_keys);
         let prefixes = respelt.filter_map(|it| it.prefix.clone()).collect();
-        let programs = Lineage { tables: programs, names, prefixes };
+        let first_launch = copies.first().and_then(|it| it.python.clone());
+        let programs = Lineage { tables: programs, names, prefixes, first_launch };
         let result = match common.is_spoilt() {
             false => self.run_in(&common, task, &programs, cx),
             true => self.run_in_spare(&common, task, &programs, cx),
@@ -176,7 +177,7 @@ impl Host {
         let end = if program.launch.is_own { task.name.rfind('@') } else { task.name.find('@') };
         task.name.truncate(end.unwrap_or(task.name.len()));
         let start = |cx: &mut Context| {
-            let started = self.start_prover(program, &task.name, cx);
+            let started = self.start_prover(program, programs, &task.name, cx);
             started.inspect_err(|error| match error {
                 Error::Start { cause, .. } if !program.is_to_blame_for(cause) => cx.excuse(),
                 _ => error.excuse(cx),
@@ -199,12 +200,14 @@ impl Host {
     fn start_prover(
         &self,
         program: &Unpacked,
+        programs: &Lineage,
         task: &str,
         cx: &mut Context,
     ) -> Result<Process, Error> {
-        let Some(launch) = program.python.clone() else {
+        let Some(mut launch) = program.python.clone() else {
             return Process::start(&program.launch, Some((cx, task)));
         };
+        launch.extend(programs.first_launch.iter().flat_map(|it| ["\n", it]));
         let settings = Settings { launch, slots: cx.slots(), cores_per_slot: self.cores_per_slot };
         Process::fork(self.parents.get(settings)?, &program.launch, cx, task)
     }

@@ -90,6 +90,8 @@ pub(crate) struct Lineage {
     /// What each of those puts before the client's paths. There are none if an earlier release has submitted the job,
     /// whose bank may already have keys with them.
     pub prefixes: Vec<Arc<[u8]>>,
+    /// How Python was started for the first, unless the task is still in that. The job keeps those hashes of texts.
+    pub first_launch: Option<String>,
 }
 
 impl Lineage {
@@ -124,7 +126,7 @@ pub(crate) fn ensure_fit(task: &DynamicTask, types: &Types) -> Result<(), Error>
     if fits { Ok(()) } else { Err(Error::Misfit(task.name.clone())) }
 }
 
-/// Tells Python that a process with other hashes of texts has pickled the arguments. See `allback/_running.py`.
+/// Tells Python that a process that may have had other hashes of texts has pickled the arguments. See `allback/_running.py`.
 pub(crate) fn note_other_hashes(task: &mut DynamicTask) {
     if is_pickle(task) {
         task.arguments.splice(..0, OTHER_HASHES);

@@ -1,0 +1,31 @@
+# A value arrives as it was, or is refused
+
+Eight known wrong answers had one cause: a value was copied by whatever its pickle said, and nothing asked whether the copy would behave alike. [Stored hashes](kept-hashes.md) and [paths](two-paths-of-a-file.md) have their own pages.
+
+## What stayed behind fails at its name
+
+`type(FACTS) is sqlite3.Connection` was false in a task, since Python calls no code of a value for `type`, `is` or `callable`. We had thought that nothing could be done. But to find a name, a dictionary must compare it with its key.
+So the key of a poison is a subclass of `str` whose `==` fails the task, unless the instruction stores, deletes or only tests that name. That works for modules, instances and dictionaries. A class's poison is a descriptor. In any other container, it poisons the whole variable.
+
+| option | why not |
+|---|---|
+| Delete the variable | `NameError` can be caught, and `globals().get` finds nothing. |
+| Refuse the job | It stops each program that has an unused connection. |
+| Poison every variable that has such a part | One open file among a command line's options would take all the others along. |
+| Guard every poison | Python does not specialise lookups in a dictionary with such a key: a recursive `fib` took 14% longer. Nearly every script has an unused `cluster`. So only names that the job's code may look up are guarded. |
+
+A loop over `values()` looks up no name. `isinstance` fails there and `callable` is right, but `type(it) is int` is still false.
+
+## Views
+
+cloudpickle copies the items of a `MappingProxyType` or a `keys()`. Their part is now the dictionary itself, so they share its fate. A subclass of `ndarray` is a view of its base, as a plain array was.
+Any other view is opaque unless it alone holds what it shows, or that is read-only. To refuse all views would stop every dataclass, whose fields have proxies, and every array that compiled code has returned.
+Digests of plans up to 7 lack these parts, so `Parts.knows_views` leaves them out there.
+
+A plain result that has a list twice is pickled. An interned text in a variable is interned again. In arguments and results, views and interned texts are what `pickle` makes of them, as they are under `multiprocessing`.
+
+## A script's name
+
+A job imported `queens.py` as `queens`, so a table that was keyed by `cls.__module__` missed. To rename its classes afterwards would leave what the import had made of that name.
+So the script runs with `__name__ == "__main__"`, and each test of `__name__` is compiled with the file's name instead. A function with such a test then differs from the client's, and so is sent.
+A result that names `__main__` has the script's name after its pickle, so another script still finds those classes by importing it.
