@@ -260,7 +260,7 @@ class Parts:
     def _instance(self, it: Any, cls: type, base: Any) -> Reduced:
         space, slots = _space_and_slots(it)
         if cls.__module__ == "allback._task":
-            space = {k: v for k, v in vars(it).items() if k not in ("_type", "_origin", "_load")}
+            space = _of_task(it)
         for name, other in self.omitted.get(id(it), {}).items():
             if space is None or name in slots:
                 slots = {k: v for k, v in slots.items() if k != name} | {name: other}
@@ -396,6 +396,19 @@ def _special(it: Any, cls: Any) -> Reduced | None:
     if sys.version_info >= (3, 12) and cls is typing.TypeAliasType:
         return functools.partial(cls, type_params=it.__type_params__), (it.__name__, it.__value__)
     return None
+
+
+def _of_task(task: Any) -> dict[str, Any]:
+    """Its attributes as stored plans have them. Later options are left out unless they are used."""
+    space: dict[str, Any] = {}
+    for name, value in vars(task).items():
+        if name == "_options":
+            space.update(zip(("_priority", "_key", "_slots"), value, strict=False))
+        if name not in ("_type", "_origin", "_load", "_options") or (
+            name == "_options" and any(value[3:])
+        ):
+            space[name] = value
+    return space
 
 
 def _space_and_slots(it: Any) -> tuple[Any, dict[str, Any]]:

@@ -231,6 +231,12 @@ class Task(Generic[P]):
         return f"<task {self.name}>"
 
     @functools.cached_property
+    def _options(self) -> Options:
+        """One that has come with a plan has these as attributes."""
+        own = vars(self)
+        return own["_priority"], own["_key"], own["_slots"], *NO_OPTIONS[3:]
+
+    @functools.cached_property
     def _type(self) -> tuple[str, str]:
         """Its name and shape. It is found late, when the classes in its annotations are defined."""
         return self._type_now()
