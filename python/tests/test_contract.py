@@ -299,7 +299,7 @@ def test_what_a_test_patches_reaches_its_job(bare):
         ("(type(self), name)", True, "`Term.h` keeps a hash"),
     ],
 )
-def test_an_argument_that_keeps_its_hash_is_found_or_refused(bare, hashed, ship, expected):
+def test_an_argument_that_keeps_its_hash_is_found_or_refused(hashed, ship, expected):
     solve = task("return Term('p') in given, {Term('q')}").replace("cx", "cx, given")
     put({"work.py": TERM % hashed + solve})
     code = """
@@ -308,7 +308,8 @@ def test_an_argument_that_keeps_its_hash_is_found_or_refused(bare, hashed, ship,
         except allback.AllbackError as error: print(error)
         else: print(found, Term("q") in made)
     """
-    expect(client(bare, code, ship, env={"PYTHONHASHSEED": "random"}), expected)
+    with allback.LocalCluster(1, modules=["./work.py"]) as cluster:
+        expect(client(cluster, code, ship, env={"PYTHONHASHSEED": "random"}), expected)
 
 
 def ask(cluster, answer, start="", **options):
