@@ -16,4 +16,6 @@
 
 **Cost.** None. What is left is that a replica learns of its disk's recovery only by writing, so it may still wait for one write of the slow one.
 
+**It could wait for two,** as a seed of that test showed once a bank's founding took one more message. All three stood at once, the slow one stood again when its vote was saved, and the others waited for that write too: 9.0 s. A replica now waits for an unneeded writer only once between two writes of its own.
+
 **Test.** `a_majority_that_finds_its_disks_recovered_does_not_wait_for_one_that_stays_slow`.

@@ -71,8 +71,19 @@ pub struct Election {
     behind_at: BTreeMap<Id, (Time, u64)>,
     /// The last empty entry by which a leader has tried the others' disks.
     probe: u64,
+    wait_for_writer: WaitForWriter,
     /// The term whose leader has said that it stepped down. Its late messages mean nothing.
     pub resigned: Term,
+}
+
+/// How far a replica has come, since its own last write, in waiting for another's.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum WaitForWriter {
+    #[default]
+    NotBegun,
+    Begun,
+    /// That write has ended. Only by writing again can this replica learn that its own disk has recovered.
+    Over,
 }
 
 impl Consensus {
@@ -145,6 +156,13 @@ impl Consensus {
             self.election.began = (self.term(), now);
             self.wait_for_election();
         }
+        let is_anyone_writing = self.peers.present().any(|it| it.is_writing);
+        self.election.wait_for_writer = match (self.election.wait_for_writer, is_anyone_writing) {
+            _ if !self.disk.is_idle() => WaitForWriter::NotBegun,
+            (WaitForWriter::NotBegun, true) => WaitForWriter::Begun,
+            (WaitForWriter::Begun, false) => WaitForWriter::Over,
+            (as_before, _) => as_before,
+        };
         // A vote is sent only once it is on disk, so one may still be coming.
         if !self.disk.is_idle() || self.awaits_a_writer() {
             let Election { retry_at, idle_wait, latest_retry_at, .. } = &mut self.election;
@@ -226,9 +244,10 @@ impl Consensus {
 
     /// Whether another replica writes, and this one could not be elected at once without it.
     fn awaits_a_writer(&self) -> bool {
-        let is_quick = self.disk.took[1] < self.election.idle_wait;
+        let may_be_quick = self.disk.took[1] < self.election.idle_wait
+            || self.election.wait_for_writer == WaitForWriter::Over;
         self.peers.present().any(|it| it.is_writing)
-            && !(is_quick && self.is_electable_by(|it| !it.is_writing))
+            && !(may_be_quick && self.is_electable_by(|it| !it.is_writing))
     }
 
     fn is_electable_by(&self, counts: fn(&Presence) -> bool) -> bool {
