@@ -48,5 +48,5 @@ By models that tested the clients, the operator's tools and the core. None has a
 
 - **Wrong in a shipped Python job:** `copyreg.pickle`, `time.tzset`, `mock.patch` and sympy's `distribute(False)` stay behind.
 - **A sound job failed** that registered with a dispatcher through an alias, and one that changed an `mp.clone()`.
-- `credentials --add ../x` writes outside its folder. A job whose 20,000 tasks all err parked only 58 in 80 s. With two emptied seats, the first `disk-gone` took over 10 s.
+- A job whose 20,000 tasks all err parked only 58 in 80 s. With two emptied seats, the first `disk-gone` took over 10 s.
 - **By reading:** a repeated `resume` of an old copy replaces a job that has since been suspended to another place, where its later results survive. A task that wraps one of a module that was imported late may take its type. A second `.options()` resets the first.

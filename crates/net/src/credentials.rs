@@ -46,6 +46,9 @@ pub fn make_credentials(dir: &Path) -> Result<(), NetError> {
 
 /// Has the authority in `dir` sign one more credential, and gives the folder that it is written to.
 pub fn add_credential(dir: &Path, name: &str, role: Role) -> Result<PathBuf, NetError> {
+    if Path::new(name).file_name() != Some(name.as_ref()) {
+        return Err(unusable(dir, format!("{name:?} is no plain name, such as alice")));
+    }
     let read = |path: PathBuf| fs::read_to_string(&path).map_err(|error| unusable(&path, error));
     let authority_pem = read(dir.join(AUTHORITY_FILE))?;
     let authority_key = read(dir.join(AUTHORITY_KEY_FILE))?;
