@@ -89,9 +89,14 @@ impl Queries {
         let (asker, greeting) = oneshot::channel();
         let _ = queries.orders.send(Instruction::Greet(asker));
         let (began, causes) = (Instant::now(), Mutex::new(Vec::new()));
+        let lines = Mutex::new(BTreeMap::from([(BankId::FIRST, queries.clone())]));
         let unreachable = |timeout| {
             // Silence is as likely to mean wrong addresses, which the error names anyway.
             let wait = queries.wait().filter(|wait| !matches!(wait.need, Need::AnyReplica(_)));
+            // A restored bank lets nobody in before it has heard from the first.
+            let needs_first = |wait: &Wait| matches!(wait.need, Need::Witnesses(_));
+            let wait =
+                wait.or_else(|| lines.lock().values().flat_map(Queries::wait).find(needs_first));
             let (addresses, causes) = (options.join.clone(), causes.lock().clone());
             Error::Unreachable { addresses, timeout, wait: wait.map(Box::new), causes }
         };
@@ -124,7 +129,7 @@ impl Queries {
         let cluster = tokio::select! {
             biased;
             greeting = greeting => greeting.map_err(|_| Error::Protocol)?,
-            cluster = queries.greet_guides(guides, cluster, security) => Ok(cluster),
+            cluster = queries.greet_guides(&lines, guides, cluster, security) => Ok(cluster),
             error = investigate => Err(error),
             () = tokio::time::sleep(timeout), if cluster.is_none() => Err(unreachable(timeout)),
         };
@@ -134,19 +139,20 @@ impl Queries {
     /// Gives the cluster's id once the leader of a guide other than the first bank has answered.
     async fn greet_guides(
         &self,
+        lines: &Mutex<BTreeMap<BankId, Queries>>,
         known: &[BankInfo],
         cluster: Option<ClusterId>,
         security: &Security,
     ) -> ClusterId {
-        let mut lines = BTreeMap::from([(BankId::FIRST, self.clone())]);
         tokio::time::sleep(HEAD_START).await;
         loop {
             for guide in known.iter().cloned().chain(self.guides()) {
                 let start = || Queries::start(guide.id, &[], cluster, security);
-                lines.entry(guide.id).or_insert_with(start).learn_replicas(guide.replicas);
+                lines.lock().entry(guide.id).or_insert_with(start).learn_replicas(guide.replicas);
             }
             tokio::time::sleep(HEAD_START / 10).await;
-            if let Some(cluster) = lines.values().find_map(|line| line.news.borrow().cluster) {
+            if let Some(cluster) = lines.lock().values().find_map(|line| line.news.borrow().cluster)
+            {
                 return cluster;
             }
         }

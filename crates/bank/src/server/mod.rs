@@ -635,8 +635,12 @@ impl ServerState {
     }
 
     fn sign_of_life(&self, link: LinkId) -> FromBank<'static> {
-        match (&self.need, self.links.hello(link).map(|hello| &hello.caller)) {
-            (Some(need), Some(Caller::Reader)) => FromBank::Leaderless(need.clone()),
+        // A restored bank takes no callers until the first has told it the cluster's id.
+        let lacks_id = self.is_open() && self.bank.cluster.is_some_and(|it| it.is_provisional());
+        let need =
+            self.need.clone().or_else(|| lacks_id.then(|| Need::Witnesses(vec![BankId::FIRST])));
+        match (need, self.links.hello(link).map(|hello| &hello.caller)) {
+            (Some(need), Some(Caller::Reader)) => FromBank::Leaderless(need),
             _ => FromBank::Pong,
         }
     }
