@@ -41,6 +41,7 @@ All the decisions follow by subject.
 - [Data that always opens](portable-state.md): a barrier in each log, and a state with field names.
 - [Replicas that must agree](agreement.md): a hash of the sources, a running checksum, and recorded encodings.
 - [A cut of a running job](cuts.md): copied where it stands, and begun anew if anything stirs it.
+- [No folder has the right to a bank's first start](first-start.md), since an image of it would have that too.
 - [Restoring a backup](restoring.md): why a restored cluster is another cluster.
 - [A way out of an entry that panics](salvage.md): a barrier in its place, with proofs from a majority.
 - [The pause of an upgrade](upgrade-pause.md), and of a restart with many scopes.

@@ -20,18 +20,14 @@
 |---|---|
 | It found its log damaged | Answer, until it hears that it is a spare. Its disk is one of those that may go bad. |
 | Its log is another release's | Answer as that log would: if it had entries, and none after the caller's last stop. |
-| It has heard a leader | Neither answer nor help to found that bank. |
-| None | Help to found a bank. Answer in one that has had no leader since a restore, which may lack a minority of its backups. |
+| None | Take part in [a bank's first start](first-start.md). |
 
 Any may answer if it is a learner in the caller's committed log, since a leader saw it while the seat was still there.
 
 We could have let no outdated log answer, but each seat that misses a stop would then need `disk-gone`. And a barrier cannot name those that miss it, since it is written first. So the layout of a log's records, which no release has changed, now has to stay readable.
 
-**The limits.** `disk-gone` for a wiped folder, beside an old disk, loses entries: the manual counts it as a second bad disk. And [a folder from before the first election](bugs/early-copy-founded-a-bank-again.md) founds the bank again if it comes back as an image of the whole disk, every other founding address has been wiped and has heard no leader since, and no present seat answers. Nothing tells that from its creation. The same holds for two folders that have not run since a restore, beside such a wiped one.
-[A test](../known/operator/early_image_founds_the_bank_again.py) shows it with a loop device. We weighed letting the offer end at a reboot, or after an hour. Either would stop a bank that is created one day and started the next, and neither would catch that test's image.
+**The limits.** `disk-gone` for a wiped folder, beside an old disk, loses entries: the manual counts it as a second bad disk.
 
 `models/src/moved_seats.rs` has five addresses and up to six entries. It is a model of its own, since `restart.rs` takes half an hour with one more entry or restart.
 
 `crates/replica/tests/power_loss.rs` hung under this rule, since its state machine took no snapshots, and an emptied replica is now filled from one. It takes them now. Its faults and its demands are as they were.
-
-[The twin after a restore](../known/operator/images_of_a_restore_roll_back.py) has a test too. In both, the folders and the commands are those of a sound first start, so no rule on the folders can refuse one and allow the other. A restart token would tell them apart on a machine that has not rebooted. That is untried.

@@ -31,6 +31,4 @@ cluster's id before it talks to anyone. `restore` copies and never changes a bac
 | Draw an id if one command restores every bank | Workers elsewhere could not join. |
 | **The name gives a provisional id, and the first bank's leader draws 32 more bits** | Chosen. A restored folder takes the id that it first hears, and no caller is told a provisional one. |
 
-**What is left.** Replicas elect a leader before there is such an id. So a replica's folder from the earlier restore of that name, if it is forgotten in the later one, still takes its bank forward. Its fellows look just like two that have not run yet.
-
-[A test](../known/operator/folder_of_an_earlier_restore.py) shows it. A fix looks possible, and is untried: a log with a committed roll call since the restore proves that most seats have that entry. So its replica could refuse to call seats of which most have no entry since the restore.
+Replicas elect a leader before there is such an id. [The emblems of their folders](first-start.md#the-emblems) keep two restores of one name apart until then.

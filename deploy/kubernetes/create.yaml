@@ -1,4 +1,5 @@
 # Creates the first bank on the volume of its first replica. Delete the job once it is complete, and keep the claim.
+# Then run `allback bank first-start` once in that replica's pod: see docs/containers.md.
 apiVersion: v1
 kind: PersistentVolumeClaim
 metadata: {name: data-allback-bank0-0}

@@ -4,8 +4,8 @@
 
 **The cause.** The three folders were byte for byte those of a new bank.
 
-**The fix.** They now differ in two ways, and either is enough. An empty replica notes that it has heard a leader. And the first entry comes with a file that holds its own time of birth, so a copy knows itself, and offers that entry to nobody. [An image of a disk](../empty-folders.md#what-entitles-an-empty-folder) keeps that time, and some file systems have none.
+**The first fix** made them differ. An empty replica noted that it had heard a leader, and the first entry came with a file that held its own time of birth. An image of a disk keeps that time, and a wipe takes the note along.
 
-**The tests.** `a_disk_from_before_the_first_election_does_not_found_the_bank_again` and `a_copy_of_a_new_banks_folder_is_told_from_one_that_was_moved`.
+**The fix** is [a right in the machine's memory](../first-start.md), which replaced both.
 
-**What it cost.** A folder that is copied between `create` and its first start must be created again.
+**The test.** `a_disk_from_before_the_first_election_does_not_found_the_bank_again`.

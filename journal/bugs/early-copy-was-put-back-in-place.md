@@ -6,8 +6,4 @@
 
 **Cause.** The file `founded` outlived the first election, so it was overwritten, and kept its time of birth.
 
-**Fix.** It is deleted as soon as an election is on disk, and at any start after that. A copy then has to make it anew.
-
-**Cost.** One more sync in a folder's life.
-
-**Test.** `an_election_leaves_no_note_for_a_copy_to_be_written_over`.
+**Fix.** It was then deleted at the first election. [A right in the machine's memory](../first-start.md) has since replaced that file.

@@ -6,10 +6,8 @@
 
 **Cause.** An empty folder names no seat, so the replica could ask only its `--join` who is revoked.
 
-**Fix.** It also asks those whom it has turned away, and believes two that have different credentials and give the same list. To believe one would let a thief vouch for itself, and to add up their lists would let it revoke the others.
+**The first fix was wrong.** It also asked those whom it had turned away, and believed two with different credentials that gave the same list. A thief with two revoked replicas' credentials could then fill it with a log of their own. A replica that reaches nobody else sees the same of two revoked callers as of two sound ones, so no rule on callers can be safe.
 
-**Cost.** A thief with two revoked replicas' credentials can get into an empty replica that reaches nobody else. If the other seats share one credential that the empty one lacks, it still needs `--peers` or the first bank.
+**Fix.** It believes only those whom it was told to ask, and says in its log that it lacks `--peers`. With its bank's seats there, it needs no first bank.
 
-**Test.** `an_empty_replica_that_finds_nobody_takes_the_word_of_two_seats_that_call_it`.
-
-**The hole is open,** and has [a test](../../known/operator/two_revoked_replicas_fill_an_empty_one.py). A replica that reaches nobody else sees the same of two revoked callers as of two sound ones. So only undoing this fix would close it, and we have not done that.
+**Test.** `an_empty_replica_believes_only_those_whom_it_was_told_to_ask`. It replaces the test of the first fix, which demanded the hole.

@@ -28,6 +28,8 @@ pub(crate) struct Folder {
     pub portable: Option<Saved>,
     /// What is in the machine's memory, and ends with its power.
     pub token: Option<RestartToken>,
+    /// The right to its bank's first start. If a power loss takes that, an operator renews it.
+    pub may_start: bool,
     /// From being rolled back until its replica has a seat again.
     pub is_bad: bool,
     pub sync_time: Duration,
@@ -58,12 +60,16 @@ impl Replica {
         if let Some(resumed) = folder.portable.take() {
             folder.disk = MemoryDisk::new(resumed);
         }
+        let mut consensus = Consensus::new(config.clone(), folder.disk.crash(), Time::ZERO);
+        if folder.may_start {
+            consensus.allow_first_start();
+        }
         Replica {
             restarts_at: None,
             disagreement: None,
             bank: config.bank,
             queries: Rng::with_seed(!server.seed),
-            consensus: Consensus::new(config, folder.disk.crash(), Time::ZERO),
+            consensus,
             server: Server::new(server),
             bridge: Bridge::default(),
             leads: None,
@@ -126,6 +132,7 @@ impl Replica {
             network.execute(machine, Port::Server, command, outside);
         }
 
+        folder.may_start &= self.consensus.awaits_first_start();
         folder.token = Some(self.consensus.token());
 
         let halt = self.server.halted().map(ToString::to_string).or(self.disagreement.take());

@@ -66,10 +66,14 @@ impl World {
         for (bank, &seats) in shape.banks.iter().enumerate() {
             let addresses: Vec<_> = (roles.len()..roles.len() + seats).map(address).collect();
             let mut saved = Saved::new_bank(rng.u64(..), &addresses).expect("1, 3 or 5 seats");
-            for _ in 0..seats + shape.spares {
+            for nth in 0..seats + shape.spares {
                 let disk = MemoryDisk::new(std::mem::take(&mut saved));
-                let folder =
-                    Box::new(Folder { disk, sync_time: shape.sync_time, ..Folder::default() });
+                let folder = Box::new(Folder {
+                    disk,
+                    may_start: nth == 0,
+                    sync_time: shape.sync_time,
+                    ..Folder::default()
+                });
                 first.extend((bank < shape.first_banks).then_some(roles.len()));
                 roles.push(Role::Replica { bank: BankId(bank as u16), folder, process: None });
             }

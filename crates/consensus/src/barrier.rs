@@ -38,6 +38,14 @@ impl Barrier {
         Saved { term: position.term, commit: position.index, snapshot, ..Saved::default() }
     }
 
+    /// The same at every replica that ends its log here, and at no other barrier.
+    pub fn name(&self) -> Bytes {
+        // Each restored folder has its own emblems, up to its first roll call.
+        let configuration =
+            Configuration { emblems: BTreeSet::new(), ..self.configuration.clone() };
+        allback_protocol::codec::encode(&(self.position, configuration))
+    }
+
     /// The addresses of the bank's seats.
     pub fn seats(&self) -> impl Iterator<Item = &Address> {
         self.configuration.all_voters().map(|seat| &seat.address)

@@ -39,6 +39,10 @@ pub struct Configuration {
     /// During joint consensus, the voters from before the change. Otherwise empty.
     pub outgoing: Vec<Replica>,
     pub learners: Vec<Replica>,
+    /// What tells two restores under one name apart. Each folder draws an emblem as it is restored, and the first
+    /// roll call gathers those of all who answer. A bank that was never restored has none.
+    #[serde(default)]
+    pub emblems: BTreeSet<u64>,
 }
 
 impl Configuration {
@@ -67,7 +71,7 @@ impl Configuration {
             voters: self.outgoing.clone(),
             outgoing: Vec::new(),
             learners: Vec::new(),
-            ..*self
+            ..self.clone()
         })
     }
 

@@ -40,11 +40,6 @@ pub enum Past {
         /// No entry of that came after this one. It is 0 if there was none.
         last_index: u64,
     },
-    /// It has heard a leader, so its bank is not new.
-    SawLeader {
-        /// That of the leader's log.
-        lineage: u64,
-    },
 }
 
 /// A change to the disk. Writes must become durable in order, each whole or not at all.
@@ -158,10 +153,12 @@ impl Saved {
     }
 
     /// The same log under another lineage, so that it never mixes with one that was not restored.
-    pub fn restored(mut self, restoration: Restoration) -> Saved {
+    ///
+    /// `emblem` must be random: it tells this folder from those of any other restore under the same name.
+    pub fn restored(mut self, restoration: Restoration, emblem: u64) -> Saved {
         let restore = |configuration: &mut Configuration| {
             configuration.lineage = restoration.lineage(configuration.lineage);
-            configuration.roll_call = 0;
+            (configuration.roll_call, configuration.emblems) = (0, [emblem].into());
         };
         self.snapshot.iter_mut().for_each(|snapshot| restore(&mut snapshot.configuration));
         for entry in &mut self.entries {
@@ -175,9 +172,18 @@ impl Saved {
 
     /// The addresses of the bank's seats, as far as it knows them.
     pub fn seats(&self) -> Vec<Address> {
-        let last = self.entries.iter().rev().find_map(Entry::configuration);
-        let last = last.as_ref().or(self.snapshot.as_ref().map(|it| &it.configuration));
+        let last = self.configuration();
         last.iter().flat_map(|it| it.all_voters()).map(|seat| seat.address.clone()).collect()
+    }
+
+    /// Tells its log from that of any other creation or restore. A blank disk has none.
+    pub fn lineage(&self) -> Option<u64> {
+        self.configuration().map(|it| it.lineage)
+    }
+
+    fn configuration(&self) -> Option<Configuration> {
+        let last = self.entries.iter().rev().find_map(Entry::configuration);
+        last.or_else(|| Some(self.snapshot.as_ref()?.configuration.clone()))
     }
 
     /// Whether it holds no part of any bank's log.
@@ -260,11 +266,6 @@ impl Entry {
     /// The first entry of a bank's log.
     pub(crate) fn founding(configuration: &Configuration) -> Entry {
         Entry::of_configuration(Position { term: 1, index: 1 }, configuration)
-    }
-
-    /// Whether it is the first entry of a bank's log.
-    pub fn is_founding(&self) -> bool {
-        self.is_configuration && self.position.index == 1
     }
 
     pub(crate) fn of_configuration(position: Position, configuration: &Configuration) -> Entry {

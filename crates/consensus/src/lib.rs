@@ -43,7 +43,7 @@ pub use configuration::BadSeats;
 pub use disk::{Append, Entry, MemoryDisk, Past, Position, Saved, Snapshot, Write};
 pub use node::Consensus;
 pub use restart_token::RestartToken;
-pub use wire::{Declaration, Seat, address_of_caller};
+pub use wire::{Declaration, Seat};
 
 /// Who a replica is.
 #[derive(Clone, Debug)]

@@ -52,7 +52,7 @@ pub struct Peers {
 
 /// What a link event amounts to.
 pub enum News {
-    Message(Name, Message),
+    Message(Box<Name>, Message),
     /// The replica at this address said who it is, or its links broke.
     About(Address),
     /// An operator on this link says that the disk at this address is gone.
@@ -128,6 +128,11 @@ impl Peers {
     pub fn is_foreign(&self, address: &str) -> bool {
         let presence = self.peers.get(address).and_then(|peer| peer.presence.as_ref());
         presence.is_some_and(|presence| !presence.name.is_kin(&self.me.name))
+    }
+
+    /// Whether this replica's log and ours may come from two restores.
+    pub fn is_apart(&self, other: &Presence) -> bool {
+        other.name.is_apart(&self.me.name)
     }
 
     /// When a replica of our bank last answered at `address`.
@@ -320,7 +325,7 @@ impl Peers {
                 self.give_receipt(link, matches!(message, Message::Chunk { .. }), now);
                 let me = &self.me.name;
                 let is_ours = to == me.id && ![0, me.id].contains(&from.id) && from.is_kin(me);
-                is_ours.then_some(News::Message(from, message))
+                is_ours.then(|| News::Message(from.into(), message))
             }
             (Ok(Frame::Gone(gone)), None) if gone.bank == self.me.name.bank => {
                 Some(News::Gone(link, gone.address))
@@ -432,7 +437,15 @@ mod tests {
 
     fn following(leader: Option<Address>) -> Peers {
         Peers::new(Presence {
-            name: Name { bank: BankId(0), logic: 0, lineage: None, address: "me".into(), id: 1 },
+            name: Name {
+                bank: BankId(0),
+                logic: 0,
+                lineage: None,
+                emblems: BTreeSet::new(),
+                has_run: false,
+                address: "me".into(),
+                id: 1,
+            },
             domain: String::new(),
             term: 1,
             leader,
@@ -442,6 +455,7 @@ mod tests {
             last: Default::default(),
             committed: Default::default(),
             seats_saved_at: 0,
+            may_start: false,
             founding: None,
             gone: BTreeSet::new(),
             is_short_of_room: false,

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::configuration::Id;
-use crate::{Entry, Position, Saved, Term};
+use crate::{Position, Saved, Term};
 
 /// All that a process has vouched for.
 ///
@@ -28,15 +28,13 @@ impl RestartToken {
     /// Whether the disk has lost nothing. It may have more, from a write that was under way.
     pub(crate) fn fits(&self, saved: &Saved) -> bool {
         let snapshot = saved.snapshot.as_ref();
-        let lineage = (snapshot.map(|snapshot| snapshot.configuration.lineage))
-            .or_else(|| Some(saved.entries.iter().find_map(Entry::configuration)?.lineage));
         // A snapshot is committed. So whatever it lacks of an older term can never be.
         let is_covered = |at: Position| {
             at >= self.last
                 || at.index > self.last.index
                 || self.installing.is_some_and(|installing| at >= installing)
         };
-        lineage == Some(self.lineage)
+        saved.lineage() == Some(self.lineage)
             && (snapshot.is_some_and(|snapshot| is_covered(snapshot.position))
                 || saved.entries.iter().any(|entry| entry.position == self.last))
     }

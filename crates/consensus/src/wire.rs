@@ -26,12 +26,6 @@ pub enum Frame {
     Gone(Declaration),
 }
 
-/// The address that a replica gives as its own in the first `frame` of a link.
-pub fn address_of_caller(frame: &[u8]) -> Option<Address> {
-    let Frame::Hello { from, .. } = codec::decode(frame).ok()? else { return None };
-    Some(from.address)
-}
-
 /// A frame to the replica that dialed the link.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum PeerAnswer {
@@ -85,6 +79,10 @@ pub struct Name {
     pub logic: u64,
     /// None while the replica is blank.
     pub lineage: Option<u64>,
+    /// The [`Configuration::emblems`] at the end of its log.
+    pub emblems: BTreeSet<u64>,
+    /// Whether that has a roll call since it was created or restored.
+    pub has_run: bool,
     pub address: Address,
     pub id: Id,
 }
@@ -107,7 +105,9 @@ pub struct Presence {
     pub committed: Position,
     /// Even after a power loss, it would count by the seats as of this entry.
     pub seats_saved_at: u64,
-    /// The seats of a bank that has been created and has never voted, for blank replicas to copy.
+    /// Whether it has the right to its bank's first start.
+    pub may_start: bool,
+    /// If so, and the bank is new: its seats, for blank replicas to copy.
     pub founding: Option<Configuration>,
     /// The seats whose disks it has been told are gone.
     pub gone: BTreeSet<Address>,
@@ -254,6 +254,15 @@ impl Name {
     pub fn is_kin(&self, other: &Name) -> bool {
         (self.bank, self.logic) == (other.bank, other.logic)
             && self.lineage.zip(other.lineage).is_none_or(|(a, b)| a == b)
+            && (!(self.has_run && other.has_run) || self.emblems == other.emblems)
+    }
+
+    /// Whether one has run since a restore, and the other was restored without having a part in that.
+    ///
+    /// A leader may fill such a folder. But it may come from a later restore, which must not be undone.
+    pub fn is_apart(&self, other: &Name) -> bool {
+        let lacks = |a: &Name, b: &Name| a.has_run && !b.emblems.is_subset(&a.emblems);
+        lacks(self, other) || lacks(other, self)
     }
 }
 

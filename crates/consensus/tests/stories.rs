@@ -340,14 +340,9 @@ fn a_disk_from_before_the_first_election_does_not_found_the_bank_again() {
         cluster.run(ms(500));
         (0..5).for_each(|n| cluster.power_off(n));
         cluster.restart_on(0, Saved::new_bank(seed, &[0, 1, 2].map(address)).unwrap());
-        // Either is enough: that the folder is known to be a copy, or that a spare has heard a leader.
-        if seed % 2 == 0 {
-            cluster.consensus(0).note_copy();
-            cluster.machines[1].disk = MemoryDisk::default();
-        }
-        cluster.start(1);
-        cluster.restart_on(2, Saved::default());
+        (1..3).for_each(|n| cluster.restart_on(n, Saved::default()));
         assert_eq!(cluster.run_until(ms(5000), |c| c.leader().is_some()), None);
+        assert_eq!(cluster.process(0).consensus.need(), Some(Need::FirstStart));
         cluster.start_all();
         cluster.expect_progress(ms(3000));
     }

@@ -20,10 +20,7 @@ use crate::credentials::{NODE_NAME, identify};
 use crate::frame::{DOUBTED, REVOKED};
 use crate::revocation::Revocable;
 use crate::sparing::Sparing;
-use crate::{Connection, FrameReader, NetError, Security};
-
-/// A replica's first frame only says who it is.
-const MAX_DOUBTED_BYTES: u64 = 4 << 10;
+use crate::{Connection, NetError, Security};
 
 /// What a connection is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -197,7 +194,8 @@ pub async fn answer<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
     // A caller that is revoked itself is told too, or it would trust the thief of its own credential.
     if service == Service::Revocations {
         let is_sure = !tls.doubts_replicas.load(SeqCst);
-        let word = codec::encode(&(tls.address.get(), is_sure, &*tls.revoked.borrow()));
+        let word =
+            codec::encode(&(tls.address.get(), *tls.log.borrow(), is_sure, &*tls.revoked.borrow()));
         Connection::new(stream, peer, credential).send(&word).await?;
         return Err(NetError::Closed);
     }
@@ -208,12 +206,6 @@ pub async fn answer<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
         // The dialer does not wait to be accepted, so it hears this in place of its first frame.
         stream.write_all(if is_revoked { &REVOKED } else { &DOUBTED }).await?;
         stream.shutdown().await?;
-        if !is_revoked
-            && let Ok(frame) = FrameReader::new((&mut stream).take(MAX_DOUBTED_BYTES)).recv().await
-            && let Ok(mut calls) = tls.doubted_calls.lock()
-        {
-            calls.insert(credential, frame);
-        }
         // Closing with bytes unread would reset the connection, and could lose the reason.
         let _ = tokio::io::copy(&mut stream, &mut tokio::io::sink()).await;
         let peer = peer.into();

@@ -1,22 +1,22 @@
 //! A node's credential, and TLS with it.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, OnceLock};
 use std::{fmt, io};
 
+use allback_protocol::BankId;
 use allback_protocol::credential::{Credential, Role};
 use allback_protocol::link::Address;
-use bytes::Bytes;
 use rustls::client::Resumption;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::version::TLS13;
 use rustls::{CertificateError, ClientConfig, RootCertStore, ServerConfig};
+use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::credentials::{
@@ -103,15 +103,20 @@ impl Security {
         self.tls.iter().for_each(|tls| tls.doubts_replicas.store(doubts, SeqCst));
     }
 
-    /// The first frame of the last call by each credential that was turned away for that doubt.
-    pub fn doubted_calls(&self) -> Vec<Bytes> {
-        let calls = self.tls.iter().flat_map(|tls| tls.doubted_calls.lock());
-        calls.flat_map(|it| it.clone().into_values()).collect()
-    }
-
     /// Has this replica give `address` as its own to those who ask who is revoked, however they have reached it.
     pub fn answer_as(&self, address: &Address) {
         self.tls.iter().for_each(|tls| _ = tls.address.set(address.clone()));
+    }
+
+    /// Has it say which bank's log it has, and of which lineage.
+    pub fn answer_for(&self, log: Option<(BankId, u64)>) {
+        self.tls.iter().for_each(|tls| _ = tls.log.send_replace(log));
+    }
+
+    /// Whether this replica has a log of the same bank as `other`, and of another lineage.
+    pub fn is_foreign(&self, other: Option<(BankId, u64)>) -> bool {
+        let both = self.tls.as_ref().and_then(|tls| tls.log.borrow().zip(other));
+        both.is_some_and(|(ours, theirs)| ours.0 == theirs.0 && ours.1 != theirs.1)
     }
 
     /// Whether connections are authenticated and encrypted.
@@ -151,7 +156,7 @@ pub(crate) struct Tls {
     pub revoked: Revoked,
     pub awaits_revocations: Arc<AtomicBool>,
     pub doubts_replicas: Arc<AtomicBool>,
-    pub doubted_calls: Arc<Mutex<BTreeMap<Credential, Bytes>>>,
+    pub log: watch::Sender<Option<(BankId, u64)>>,
     pub address: Arc<OnceLock<Address>>,
 }
 
@@ -190,8 +195,7 @@ impl Tls {
         server.send_tls13_tickets = 0;
 
         let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
-        let (revoked, awaits_revocations, doubts_replicas, doubted_calls, address) =
-            Default::default();
+        let (revoked, awaits_revocations, doubts_replicas, log, address) = Default::default();
         Ok(Tls {
             connector,
             acceptor,
@@ -201,7 +205,7 @@ impl Tls {
             revoked,
             awaits_revocations,
             doubts_replicas,
-            doubted_calls,
+            log,
             address,
         })
     }

@@ -36,6 +36,8 @@ pub enum Need {
     Replicas(Vec<Address>),
     /// The replicas at these addresses have empty folders, which cannot tell whether the seats have moved.
     SeatsFolders(Vec<Address>),
+    /// The bank looks new, and the machine on which it was created does not remember that.
+    FirstStart,
     /// What answers at this address belongs elsewhere.
     RightFolder(Address),
     /// These replicas have empty folders and are a majority, so confirmed entries may be on no disk.
@@ -141,6 +143,7 @@ impl Wait {
             Need::Data => "data",
             Need::Replicas(_) => "replicas",
             Need::SeatsFolders(_) => "seats_folders",
+            Need::FirstStart => "first_start",
             Need::RightFolder(_) => "right_folder",
             Need::LostDisks(_) => "lost_disks",
             Need::Stop(_) => "stop",
@@ -224,6 +227,10 @@ impl Wait {
                  seats may have moved to replicas that do not answer",
                 list(empty)
             ),
+            Need::FirstStart => format!(
+                "bank {bank} looks new, but `create` has not run on its machine or in its container \
+                 since that was started: its folder may be an image of a bank that has run"
+            ),
             Need::RightFolder(address) => format!(
                 "bank {bank} has no leader: the replica at {address} belongs to another bank, or \
                  to one that was created separately, or is of another build"
@@ -304,6 +311,10 @@ impl Wait {
                 "run {start} wherever the bank last had a seat or, if the seat's disk is gone for \
                  good, `allback bank disk-gone {} --bank {bank} --peers OTHER-REPLICAS`",
                 empty.first().map_or("ADDR", String::as_str)
+            ),
+            Need::FirstStart => format!(
+                "run {start} wherever the bank last had a seat or, if it has never run, \
+                 `allback bank first-start --dir DIR` beside the replica in whose folder it was created"
             ),
             Need::RightFolder(_) => format!("run {start} there, on this bank's or an empty folder"),
             Need::Stop(_) => format!(

@@ -18,6 +18,12 @@ pub enum Error {
     /// A bank was to be created where there is one.
     #[error("{} already holds a bank, and was left as it is", .0.display())]
     Exists(PathBuf),
+    /// A first start was to be allowed where there can be none.
+    #[error(
+        "{} awaits no first start: its bank has run, or was created or restored in another folder",
+        .0.display()
+    )]
+    NoFirstStart(PathBuf),
     /// The folder is not this bank's.
     #[error("{} holds a replica of bank {found}, not of bank {wanted}", dir.display())]
     OtherBank {

@@ -15,8 +15,10 @@
 //! A fourth does the handshakes of those who call. What reads all of the state, as a snapshot does, is left to a forked child once it is large.
 
 mod bridge;
+mod create;
 mod error;
 mod finder;
+mod first_start;
 mod folder;
 mod fork;
 mod gate;
@@ -37,15 +39,14 @@ mod stragglers;
 mod surveys;
 mod turns;
 
-use allback_consensus::{Append, Saved, Write};
-use allback_protocol::BankId;
-
 pub use bridge::{Bridge, Request};
+pub use create::{create, create_everywhere};
 pub use error::Error;
+pub use first_start::allow_first_start;
 pub use folder::{Folder, check_banks, restore_folder};
 pub use gone::{Succession, declare_gone};
 pub use notice::give_notice;
-pub use options::{CreateOptions, GoneOptions, Options, SalvageOptions};
+pub use options::{CreateOptions, FirstStartOptions, GoneOptions, Options, SalvageOptions};
 pub use replication::{Outputs, Replication};
 pub use salvage::salvage;
 pub use stop::conductor::{Stopped, stop};
@@ -74,18 +75,6 @@ pub fn run(options: Options) -> Result<Ending, Error> {
     tracing::info!(bank = options.bank, pid = std::process::id(), "a replica starts");
     let dir = options.dir.clone();
     folder::reading_blobs(&dir, || turns::runtime()?.block_on(server::serve(options)))
-}
-
-/// Creates a bank in the folder of **one** of its replicas. The others start on empty folders.
-///
-/// Nothing else ever creates a bank: a replica with an empty folder waits to be given the log.
-pub fn create(options: &CreateOptions) -> Result<(), Error> {
-    let Saved { term, commit, entries, .. } = Saved::new_bank(random(), &options.peers)?;
-    let (mut folder, found) = Folder::open(&options.dir, BankId(options.bank))?;
-    if !found.is_blank() || folder.has_set_aside()? {
-        return Err(Error::Exists(options.dir.clone()));
-    }
-    folder.write([Write::Append(Append { term, commit, entries })])
 }
 
 /// A number from the operating system, which differs even between clones of one machine.

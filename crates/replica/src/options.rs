@@ -106,6 +106,15 @@ pub struct CreateOptions {
     pub peers: Vec<Address>,
 }
 
+/// Whose bank has not run since it was created or restored.
+#[derive(Clone, Debug, clap::Args)]
+#[group(id = "first-start")]
+pub struct FirstStartOptions {
+    /// The data folder that `create` or `restore` has written
+    #[arg(long, env = "ALLBACK_DIR")]
+    pub dir: PathBuf,
+}
+
 /// Which replica's disk is gone, and whom to tell.
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "gone")]

@@ -19,7 +19,8 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use crate::folder::{is_copy, reading_blobs};
+use crate::first_start::Right;
+use crate::folder::reading_blobs;
 use crate::pace::{Mark, Pace};
 use crate::porter::{Porter, ServersDoor};
 use crate::restart_token::TokenFile;
@@ -65,10 +66,13 @@ const OUTDATED_PATIENCE: Duration = Duration::from_secs(10);
 /// The consensus thread.
 struct Driver {
     consensus: Consensus,
+    /// Until the first start of its bank.
+    right: Option<Right>,
     token_file: Option<TokenFile>,
     started: Instant,
     porter: Porter,
     hub: Hub,
+    security: Security,
     requests: UnboundedReceiver<Request>,
     outputs: UnboundedSender<Queued>,
     pace: Pace,
@@ -122,13 +126,7 @@ impl Replication {
             }
             Err(error) => return Err(error),
         };
-        let is_early_copy = saved.term == 1 && saved.seats().len() > 1 && is_copy(&options.dir);
-        if is_early_copy {
-            tracing::warn!(
-                "this folder was copied before its bank first ran, so it waits for a replica that has \
-                 run. If none has, empty it and run `allback bank create` on it"
-            );
-        }
+        security.answer_for(saved.lineage().map(|it| (bank, it)));
         let (seats, in_sight) = watch::channel(Vec::new());
         let _revocations = revocations::follow(options, &security, saved.seats(), in_sight).await;
         let token_file = TokenFile::open(&options.dir, &config.address)
@@ -138,6 +136,7 @@ impl Replication {
                 );
             })
             .ok();
+        let right = Right::of(&options.dir);
         config.token = token_file.as_ref().and_then(TokenFile::stored);
 
         let (requests, requests_in) = unbounded_channel();
@@ -167,16 +166,14 @@ impl Replication {
                 }
             };
             let _ = listening_out.send(Ok(()));
-            let mut consensus = Consensus::new(config, saved, Duration::ZERO);
-            if is_early_copy {
-                consensus.note_copy();
-            }
             let driver = Driver {
-                consensus,
+                consensus: Consensus::new(config, saved, Duration::ZERO),
+                right,
                 token_file,
                 started: Instant::now(),
                 porter,
-                hub: Hub::new(Service::Consensus, security),
+                hub: Hub::new(Service::Consensus, security.clone()),
+                security,
                 requests: requests_in,
                 outputs: outputs_out,
                 pace: Pace::new(Instant::now()),
@@ -305,6 +302,9 @@ impl Driver {
                 () = alarm.at(self.consensus.poll_timeout()) => {
                     // What has already arrived may be what the timeout was waiting for.
                     self.take_arrivals();
+                    if self.right.as_ref().is_some_and(Right::is_held) {
+                        self.consensus.allow_first_start();
+                    }
                     self.consensus.handle_timeout(self.started.elapsed());
                     self.complain();
                 }
@@ -329,6 +329,9 @@ impl Driver {
         let writes: Vec<_> = std::iter::from_fn(|| self.consensus.poll_write()).collect();
         let outputs: Vec<_> = std::iter::from_fn(|| self.consensus.poll_output()).collect();
         let commands: Vec<_> = std::iter::from_fn(|| self.consensus.poll_link()).collect();
+        self.right
+            .take_if(|_| !self.consensus.awaits_first_start())
+            .map_or(Ok(()), Right::spend)?;
         // The last two may vouch for something that the next process must not forget, and a write may
         // replace the entry that the old token names.
         self.token_file.as_mut().map_or(Ok(()), |file| file.store(self.consensus.token()))?;
@@ -342,6 +345,9 @@ impl Driver {
                 Output::Seats(seats) if !seats.is_empty() => {
                     self.has_heard_a_leader.store(true, Relaxed);
                     self.seats.send_replace(seats.clone());
+                }
+                Output::Restore(..) | Output::Lead { .. } | Output::Follow(_) => {
+                    self.security.answer_for(self.consensus.lineage().map(|it| (self.bank, it)));
                 }
                 Output::Need(need) => {
                     self.wait = need.clone().map(|it| Wait::of_bank(self.bank, it))

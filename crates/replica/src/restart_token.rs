@@ -15,7 +15,7 @@ use allback_protocol::codec;
 
 use crate::error::{At, Error};
 
-const SHARED_MEMORY: &str = "/dev/shm";
+pub(crate) const SHARED_MEMORY: &str = "/dev/shm";
 /// A restart token is written with one call within one page, so no kill can leave half of it.
 const FILE_BYTES: usize = 128;
 /// The restart tokens of replicas that have not run for this long are deleted.
@@ -77,10 +77,14 @@ fn private_folder() -> io::Result<PathBuf> {
     if !found.is_dir() || found.uid() != user || found.mode() & 0o077 != 0 {
         return Err(io::Error::other(format!("others can write to {}", path.display())));
     }
-    if rustix::fs::statfs(&path)?.f_type as u64 != libc::TMPFS_MAGIC as u64 {
+    ensure_in_memory(&path).map(|()| path)
+}
+
+pub(crate) fn ensure_in_memory(path: &Path) -> io::Result<()> {
+    if rustix::fs::statfs(path)?.f_type as u64 != libc::TMPFS_MAGIC as u64 {
         return Err(io::Error::other(format!("{} is not in memory", path.display())));
     }
-    Ok(path)
+    Ok(())
 }
 
 fn delete_if_abandoned(path: &Path) -> io::Result<()> {

@@ -7,12 +7,11 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use allback_consensus::address_of_caller;
 use allback_net::{Security, Service};
 use allback_protocol::codec;
-use allback_protocol::credential::Credential;
+use allback_protocol::credential::{Credential, Role};
 use allback_protocol::link::Address;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -25,6 +24,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// How often a replica asks that gets no log, and one that has yet to hear from enough others.
 const ASK_EVERY: Duration = Duration::from_secs(1);
 const RETRY_EVERY: Duration = Duration::from_millis(200);
+const WARN_EVERY: Duration = Duration::from_secs(10);
 
 /// Learns who was revoked while this replica was down, and goes on doing so while it has no seat.
 ///
@@ -54,6 +54,7 @@ pub(crate) async fn follow(
     let asking = ask(others(&first), wanted, &seats, &options, &security);
     let mut is_sure = tokio::time::timeout(PATIENCE, asking).await == Ok(true);
     security.doubt_replicas(!is_sure);
+    let mut warn_at = Instant::now() + WARN_EVERY / 2;
     JoinSet::from_iter([async move {
         loop {
             tokio::time::sleep(if is_sure { ASK_EVERY } else { RETRY_EVERY }).await;
@@ -61,9 +62,15 @@ pub(crate) async fn follow(
             if !is_sure {
                 let given = allback_net::look_up(&given, &security).await;
                 let all = others(&[&seats[..], &present, &given].concat());
-                is_sure = ask(all, wanted, &seats, &options, &security).await
-                    || seats.is_empty() && ask_callers(&options.dir, &security).await;
+                is_sure = ask(all, wanted, &seats, &options, &security).await;
                 security.doubt_replicas(!is_sure);
+                if !is_sure && seats.is_empty() && Instant::now() >= warn_at {
+                    warn_at = Instant::now() + WARN_EVERY;
+                    tracing::warn!(
+                        "nobody at this empty replica's --join or --peers says who is revoked, so it takes \
+                         no log from a replica with another credential: give it the running seats as --peers"
+                    );
+                }
             } else if !present.contains(options.address()) {
                 ask(others(&present), present.len().div_ceil(2), &present, &options, &security)
                     .await;
@@ -76,7 +83,6 @@ pub(crate) async fn follow(
 struct Word {
     /// Its own, as the seats would spell it.
     address: Address,
-    credential: Credential,
     is_sure: bool,
     revoked: BTreeSet<Credential>,
 }
@@ -87,9 +93,12 @@ fn ask_all(peers: impl IntoIterator<Item = Address>, security: &Security) -> Joi
         async move {
             let mut peer =
                 allback_net::connect(&peer, Service::Revocations, &security).await.ok()?;
-            let (address, is_sure, revoked): (Option<_>, _, _) =
+            let (address, log, is_sure, mut revoked): (Option<_>, _, _, BTreeSet<Credential>) =
                 codec::decode(&peer.recv().await.ok()?).ok()?;
-            Some(Word { address: address?, credential: peer.credential(), is_sure, revoked })
+            // No others can do harm at a replica that has yet to get the log, which names them too.
+            revoked.retain(|it| matches!(it.role, Role::Replica | Role::Operator));
+            // It may have outlived a backup, and know of what a restore has undone.
+            (!security.is_foreign(log)).then_some(Word { address: address?, is_sure, revoked })
         }
     }))
 }
@@ -108,30 +117,13 @@ async fn ask(
     while witnesses.len() < wanted
         && let Some(word) = words.join_next().await
     {
-        let Ok(Some(Word { address, is_sure, revoked, .. })) = word else { continue };
+        let Ok(Some(Word { address, is_sure, revoked })) = word else { continue };
         learn(&options.dir, security, &revoked);
         if address != *options.address() && (is_sure || seats.contains(&address)) {
             witnesses.insert(address);
         }
     }
     witnesses.len() >= wanted
-}
-
-/// Asks those whom this replica has turned away, and says whether two with different credentials agree.
-///
-/// An empty folder names no seat, so they may be all that it can find. One of them may be a thief.
-async fn ask_callers(dir: &Path, security: &Security) -> bool {
-    let callers = security.doubted_calls().into_iter().filter_map(|it| address_of_caller(&it));
-    let (mut words, mut earlier) = (ask_all(callers, security), Vec::<Word>::new());
-    while let Some(word) = words.join_next().await {
-        let Ok(Some(word @ Word { is_sure: true, .. })) = word else { continue };
-        if earlier.iter().any(|it| it.credential != word.credential && it.revoked == word.revoked) {
-            learn(dir, security, &word.revoked);
-            return true;
-        }
-        earlier.push(word);
-    }
-    false
 }
 
 /// Turns these away from now on, also after a restart.

@@ -27,7 +27,7 @@ pub fn salvage(SalvageOptions { dir, address, proofs }: &SalvageOptions) -> Resu
     }
     // The barrier has the bank's lineage and the entry's position, which together name the entry.
     let proof_of = |seat: &String| {
-        format!("{seat}={:08x}", crc32fast::hash(&codec::encode(&(&barrier, seat))))
+        format!("{seat}={:08x}", crc32fast::hash(&codec::encode(&(barrier.name(), seat))))
     };
     if !proofs.is_empty() {
         if !barrier.has_quorum(|seat| proofs.contains(&proof_of(seat))) {

@@ -2,7 +2,9 @@
 
 use allback::ClientOptions;
 use allback_monitor::Monitor;
-use allback_replica::{CreateOptions, Ending, GoneOptions, SalvageOptions, Succession};
+use allback_replica::{
+    CreateOptions, Ending, FirstStartOptions, GoneOptions, SalvageOptions, Succession,
+};
 use anyhow::Result;
 use serde_json::json;
 
@@ -12,6 +14,7 @@ use crate::output::Output;
 
 pub enum BankArgs {
     Create(CreateOptions),
+    FirstStart(FirstStartOptions),
     DiskGone(GoneOptions),
     Salvage(SalvageOptions),
     Run(allback_replica::Options),
@@ -23,6 +26,8 @@ impl clap::Args for BankArgs {
     fn augment_args(command: clap::Command) -> clap::Command {
         let create = CreateOptions::augment_args(clap::Command::new("create"))
             .about("Create a bank, once, in the folder of one of its replicas");
+        let first_start = FirstStartOptions::augment_args(clap::Command::new("first-start"))
+            .about("Declare that a bank has never run, after a reboot or in another container than `create`");
         let disk_gone = GoneOptions::augment_args(clap::Command::new("disk-gone"))
             .about("Declare a replica's disk gone for good, so that the bank goes on without it");
         let salvage = SalvageOptions::augment_args(clap::Command::new("salvage"))
@@ -30,6 +35,7 @@ impl clap::Args for BankArgs {
         allback_replica::Options::augment_args(command)
             .subcommand(salvage)
             .subcommand(disk_gone)
+            .subcommand(first_start)
             .subcommand(create)
             .args_conflicts_with_subcommands(true)
             .subcommand_negates_reqs(true)
@@ -45,6 +51,9 @@ impl clap::FromArgMatches for BankArgs {
         match matches.subcommand() {
             Some(("disk-gone", gone)) => {
                 GoneOptions::from_arg_matches(gone).map(BankArgs::DiskGone)
+            }
+            Some(("first-start", it)) => {
+                FirstStartOptions::from_arg_matches(it).map(BankArgs::FirstStart)
             }
             Some(("salvage", it)) => SalvageOptions::from_arg_matches(it).map(BankArgs::Salvage),
             Some((_, create)) => CreateOptions::from_arg_matches(create).map(BankArgs::Create),
@@ -72,6 +81,11 @@ pub fn bank(args: BankArgs, out: Output) -> Result<Exit> {
             let CreateOptions { dir, bank, .. } = options;
             let text = format!("Created bank {bank} in {}. Now start each replica.", dir.display());
             out.print(json!({ "bank": bank, "dir": dir }), text)?;
+        }
+        BankArgs::FirstStart(FirstStartOptions { dir }) => {
+            allback_replica::allow_first_start(&dir)?;
+            let text = format!("The bank in {} starts once each replica runs.", dir.display());
+            out.print(json!({ "dir": dir }), text)?;
         }
         BankArgs::DiskGone(options) => {
             let is_taken = allback_replica::declare_gone(&options)? == Succession::Taken;

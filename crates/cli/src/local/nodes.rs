@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use allback::LogOptions;
-use allback_replica::CreateOptions;
+use allback_protocol::BankId;
 use anyhow::Result;
 use clap::ValueEnum;
 use serde::Serialize;
@@ -58,11 +58,9 @@ pub fn of(layout: &Layout, dir: &Path) -> Vec<Node> {
 pub fn create_banks(layout: &mut Layout, dir: &Path) -> Result<()> {
     layout.save(dir)?;
     for (bank, ports) in layout.banks.iter().enumerate().skip(layout.created) {
-        let (dir, peers) = (
-            dir.join(replica_name(bank, 0)),
-            ports.iter().map(|&port| layout.address(port)).collect(),
-        );
-        match allback_replica::create(&CreateOptions { dir, bank: bank as u16, peers }) {
+        let dirs = Vec::from_iter((0..ports.len()).map(|n| dir.join(replica_name(bank, n))));
+        let peers = Vec::from_iter(ports.iter().map(|&port| layout.address(port)));
+        match allback_replica::create_everywhere(BankId(bank as u16), &dirs, &peers) {
             // An earlier start got this far.
             Err(allback_replica::Error::Exists(_)) => {}
             other => other?,

@@ -27,6 +27,7 @@ mod early_results;
 mod estate;
 mod explain;
 mod failures;
+mod first_starts;
 mod forged_records;
 mod fragments;
 mod full_log;

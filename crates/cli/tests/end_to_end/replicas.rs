@@ -489,7 +489,7 @@ fn jobs_on(page: &str) -> Vec<String> {
     jobs.map(|job| job["name"].as_str().unwrap().into()).collect()
 }
 
-fn copy(from: &Path, to: &Path) {
+pub fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
 
@@ -606,7 +606,7 @@ impl<'a> Site<'a> {
 
     /// Waits until the command shows a wait of this kind.
     #[track_caller]
-    fn expect_wait(&self, command: &str, kind: &str) -> Value {
+    pub fn expect_wait(&self, command: &str, kind: &str) -> Value {
         let mut found = None;
         within(60, kind, || {
             let json: Value =

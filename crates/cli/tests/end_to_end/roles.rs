@@ -283,7 +283,7 @@ fn a_replica_does_not_take_its_own_word_for_who_is_revoked() {
 }
 
 #[test]
-fn an_empty_replica_that_finds_nobody_takes_the_word_of_two_seats_that_call_it() {
+fn an_empty_replica_believes_only_those_whom_it_was_told_to_ask() {
     let turn = Turn::take();
     let up = Up::new(&turn, "--banks 1 --replicas 1 --workers 1 --tls");
     let (seats, nowhere) = ([(); 3].map(|()| free_address()), free_address());
@@ -293,7 +293,8 @@ fn an_empty_replica_that_finds_nobody_takes_the_word_of_two_seats_that_call_it()
     assert_eq!(run(create.arg(dir(0))).code, Some(0));
     let start = |n: usize, join: &str, folder| {
         let mut bank = allback(&format!("bank --listen {} --join {join} --credentials", seats[n]));
-        Process::start(bank.arg(&keys[n]).arg("--dir").arg(dir(folder)))
+        bank.arg(&keys[n]).args(["--log", "warn", "--dir"]).arg(dir(folder));
+        Process::start(bank.stderr(fs::File::create(turn.path(&format!("{n}.log"))).unwrap()))
     };
     let [_first, _second, third] = [0, 1, 2].map(|n| start(n, &all, n));
     let healthy = || {
@@ -303,8 +304,62 @@ fn an_empty_replica_that_finds_nobody_takes_the_word_of_two_seats_that_call_it()
     eventually("the bank is whole", || healthy() == 3);
     drop(third);
     eventually("a seat is missed", || healthy() == 2);
-    let _third = start(2, &nowhere, 3);
+    // For all that it can tell, the two that call it are thieves.
+    let third = start(2, &nowhere, 3);
+    let log = || fs::read_to_string(turn.path("2.log")).unwrap();
+    eventually("it says what it lacks", || log().contains("give it the running seats as --peers"));
+    assert_eq!(healthy(), 2);
+    drop(third);
+    let _third = start(2, &all, 3);
     eventually("the empty folder is filled", || healthy() == 3);
+}
+
+#[test]
+fn a_replica_that_has_outlived_a_backup_revokes_nobody_in_the_restored_cluster() {
+    let turn = Turn::take();
+    let (keys, seats) = (turn.path("keys"), [(); 3].map(|()| free_address()));
+    let (all, dir) = (seats.join(","), |n: usize| turn.path(&format!("seat-{n}")));
+    run(allback("credentials --json").arg(&keys)).json();
+    run(allback("credentials --json --add bob --role operator").arg(&keys)).json();
+    run(allback(&format!("bank create --json --peers {all} --dir")).arg(dir(0))).json();
+    let start = |n: usize| {
+        let mut bank = allback(&format!("bank --listen {} --credentials", seats[n]));
+        let process = Process::start(bank.arg(&keys).arg("--dir").arg(dir(n)));
+        eventually("it listens", || std::net::TcpStream::connect(&seats[n]).is_ok());
+        process
+    };
+    let order = |words: &str| {
+        run(allback(&format!("{words} --json --join {all} --credentials")).arg(&keys)).json()
+    };
+    let is_revoked_at = |n: usize| {
+        matches!(why_hung_up(&seats[n], Service::Stop, &keys.join("bob")), NetError::Revoked)
+    };
+    let replicas = [0, 1, 2].map(start);
+    order("status");
+    drop(replicas);
+    crate::replicas::copy(&dir(0), &turn.path("backup"));
+    let [first, second, _leftover] = [0, 1, 2].map(start);
+    order(&format!("revoke {}", keys.join("bob").display()));
+    eventually("the third has heard", || is_revoked_at(2));
+
+    drop((first, second));
+    fs::remove_dir_all(dir(0)).unwrap();
+    run(allback("restore --json --name one --dir").args([dir(0), turn.path("backup")])).json();
+    // It asks the others before it listens.
+    let _restored = start(0);
+    assert!(!is_revoked_at(0));
+}
+
+#[test]
+fn an_added_credential_stays_in_its_clusters_folder() {
+    let turn = Turn::take();
+    let (keys, outside) = (turn.path("keys"), turn.path("outside"));
+    run(allback("credentials --json").arg(&keys)).json();
+    for name in ["../outside", outside.to_str().unwrap(), "worker/inner", "..", ".", "", "a/"] {
+        run(allback("credentials --role client --add").arg(name).arg(&keys))
+            .assert_error("plain name");
+    }
+    assert!(!outside.exists() && !turn.path("node.key").exists());
 }
 
 #[test]

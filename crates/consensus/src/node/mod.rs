@@ -5,6 +5,7 @@ mod blank;
 mod clock;
 mod divergence;
 mod election;
+mod first_start;
 mod fitness;
 mod gone;
 mod hand_over;
@@ -62,8 +63,7 @@ pub struct Consensus {
     take_back: take_back::TakeBack,
     /// As it was last written.
     past: Option<Past>,
-    /// Whether blank replicas may copy the first entry from this one.
-    offers_founding: bool,
+    first_start: first_start::FirstStart,
     /// The seats whose disks an operator has declared gone.
     gone: BTreeSet<Address>,
     /// Where else replicas of this bank may be.
@@ -141,6 +141,8 @@ impl Consensus {
             bank: config.bank,
             logic: config.logic,
             lineage: None,
+            emblems: BTreeSet::new(),
+            has_run: false,
             address: config.address.clone(),
             id,
         };
@@ -156,6 +158,7 @@ impl Consensus {
                 last: applied,
                 committed: applied,
                 seats_saved_at: 0,
+                may_start: false,
                 founding: None,
                 gone: BTreeSet::new(),
                 is_short_of_room: false,
@@ -186,7 +189,7 @@ impl Consensus {
             seats: Default::default(),
             take_back: Default::default(),
             past,
-            offers_founding: true,
+            first_start: first_start::FirstStart::new(saved_term, last),
             gone: BTreeSet::new(),
             snapshots: snapshots::Snapshots::new(&mut rng),
             disk,
@@ -219,7 +222,7 @@ impl Consensus {
         self.is_dirty = true;
         match self.peers.handle_link(event, self.clock.now) {
             _ if self.diverged.is_some() => {}
-            Some(News::Message(from, message)) => self.handle_message(from, message),
+            Some(News::Message(from, message)) => self.handle_message(*from, message),
             Some(News::Gone(link, address)) => {
                 let seat = self.declare_gone(&address);
                 self.peers.answer(link, &PeerAnswer::Seat(seat));
@@ -356,6 +359,11 @@ impl Consensus {
         self.configuration.is_voter(self.id())
     }
 
+    /// Tells its log from that of any other creation or restore. A blank replica has none.
+    pub fn lineage(&self) -> Option<u64> {
+        (!self.configuration.voters.is_empty()).then_some(self.configuration.lineage)
+    }
+
     /// Does everything that has become possible.
     fn advance(&mut self) {
         if !std::mem::take(&mut self.is_dirty) || self.diverged.is_some() {
@@ -368,6 +376,7 @@ impl Consensus {
             self.review_gone();
             self.review_past();
             self.peers.announce(self.presence(), self.clock.now);
+            self.review_first_start();
             self.keep_links();
             self.check_nothing_is_lost();
             // A leader that serves nobody, or is about to go, leaves the bank to a follower.
@@ -415,7 +424,7 @@ impl Consensus {
 
     fn presence(&self) -> Presence {
         let (last, is_blank) = (self.last(), self.node.raft.raft_log.persisted == 0);
-        let lineage = (!self.configuration.voters.is_empty()).then_some(self.configuration.lineage);
+        let (lineage, Configuration { emblems, roll_call, .. }) = (self.lineage(), self.roll());
         let address = self.config.address.clone();
         let seats = self.configuration.voters.iter().filter(|_| self.is_leader());
         Presence {
@@ -423,6 +432,8 @@ impl Consensus {
                 bank: self.config.bank,
                 logic: self.config.logic,
                 lineage,
+                emblems,
+                has_run: roll_call != 0,
                 address,
                 id: self.id(),
             },
@@ -435,8 +446,8 @@ impl Consensus {
             last,
             committed: self.committed(),
             seats_saved_at: if self.disk.has_unsaved_seats() { 0 } else { self.applied.index },
-            founding: (self.offers_founding && self.term() == 1 && lineage.is_some())
-                .then(|| self.configuration.clone()),
+            may_start: self.may_start(),
+            founding: (self.may_start() && self.term() == 1).then(|| self.configuration.clone()),
             gone: self.gone.clone(),
             is_short_of_room: self.is_short_of_room,
             is_out_of_room: self.is_out_of_room,

@@ -17,7 +17,8 @@
 //! they did, so one of those says so, unless its folder has been released and wiped since. Therefore **an
 //! empty folder answers for no seat** (`blank.rs`), and it is filled only with a snapshot of the present seats.
 //!
-//! A seat whose disk an operator has declared gone is left out, and stays vacant (`gone.rs`).
+//! A seat whose disk an operator has declared gone is left out, and stays vacant (`gone.rs`). A bank's first
+//! roll call may count on empty folders, and needs a right for that (`first_start.rs`).
 //!
 //! `models/src/restart.rs` and `moved_seats.rs` check this rule, and show what goes wrong without each part.
 
@@ -72,8 +73,14 @@ impl Consensus {
         let absent = seats(&|address| is_awaited(address) && self.peers.at(address).is_none());
         let outdated = seats(&|address| self.peers.at(address).is_some_and(Presence::is_outdated));
         let lacks_data = self.term() > 1 && !roll.has_quorum(|seat| !is_blank(&seat.address));
+        let is_apart =
+            |address: &Address| self.peers.at(address).is_some_and(|it| self.peers.is_apart(it));
         if roll.voters.is_empty() {
             Some(Need::Data)
+        } else if let Some(address) = seats(&is_apart).first() {
+            // If they are most of the seats, this is the folder that is wrong, and they say so.
+            (!roll.has_quorum(|seat| is_apart(&seat.address)))
+                .then(|| Need::RightFolder(address.clone()))
         } else if let Some(address) = absent.iter().find(|address| self.peers.is_foreign(address)) {
             Some(Need::RightFolder(address.clone()))
         } else if outdated.iter().any(|address| lacks_data || is_awaited(address)) {
@@ -82,6 +89,9 @@ impl Consensus {
             Some(Need::LostDisks(seats(&is_blank)))
         } else if !absent.is_empty() {
             Some(Need::Replicas(absent))
+        } else if self.term() == 1 {
+            let is_allowed = self.may_start() || self.peers.present().any(|it| it.may_start);
+            (!is_allowed && !seats(&is_blank).is_empty()).then_some(Need::FirstStart)
         } else {
             let empty = seats(&is_awaited);
             (!empty.is_empty()).then_some(Need::SeatsFolders(empty))
@@ -171,7 +181,19 @@ impl Consensus {
         let rank = |p: &Presence| (p.last, p.name.id);
         let has_seat = present.iter().any(|p| p.name.id == self.id());
         let is_best = present.iter().all(|p| rank(p) <= (self.last(), self.id()))
-            && self.peers.present().all(|anyone| anyone.committed <= self.last());
+            && self
+                .peers
+                .present()
+                .all(|it| it.committed <= self.last() || self.peers.is_apart(it));
+        let emblems = match roll.roll_call {
+            0 => present
+                .iter()
+                .flat_map(|it| &it.name.emblems)
+                .chain(&roll.emblems)
+                .copied()
+                .collect(),
+            _ => roll.emblems.clone(),
+        };
         let term = present.iter().map(|p| p.term).fold(self.term(), Term::max) + 1;
         let is_needed = !self.may_have_quorum(&roll)
             || !self.has_taken_seats()
@@ -181,7 +203,7 @@ impl Consensus {
         if !(is_best && (has_seat && is_needed || self.clock.now >= since + LAST_RESORT)) {
             return false;
         }
-        let configuration = Configuration { roll_call: term, ..self.reseat(roll) };
+        let configuration = Configuration { roll_call: term, emblems, ..self.reseat(roll) };
         let unanswered = configuration.held().map(|r| r.id).filter(|&id| id != self.id()).collect();
         tracing::info!(term, "holding a roll call");
         self.promise(term, self.id());
@@ -198,9 +220,9 @@ impl Consensus {
         let present: Vec<_> =
             called.map(|r| self.answers_for(&r.address)).collect::<Option<_>>()?;
         let has_data = |r: &Replica| self.peers.at(&r.address).is_some_and(|there| !there.blank);
-        // In a new bank, wait until all have the first entry: they cannot copy it once we vote.
+        // In a new bank, wait until all have the first entry, and nobody can offer it any more.
         let enough_data = if self.term() == 1 {
-            roll.all_voters().all(has_data)
+            roll.all_voters().all(has_data) && !present.iter().any(|it| it.may_start)
         } else {
             roll.has_quorum(has_data)
         };

@@ -417,8 +417,15 @@ fn a_kill_while_a_snapshot_replaces_entries_of_a_later_term_costs_no_vote() {
     let mut consensus = Consensus::new(config, disk.clone(), Time::ZERO);
     let (position, configuration) = (entry(2, 5).position, consensus.configuration.clone());
     let snapshot = Snapshot { position, configuration, data: Bytes::new(), blobs: Vec::new() };
-    let leader =
-        Name { bank: BankId::FIRST, logic: 0, lineage: Some(1), address: "leader".into(), id: 99 };
+    let leader = Name {
+        bank: BankId::FIRST,
+        logic: 0,
+        lineage: Some(1),
+        emblems: Default::default(),
+        has_run: true,
+        address: "leader".into(),
+        id: 99,
+    };
     consensus.install(leader, 4, snapshot);
     // As when entries that follow the snapshot are replaced before it is durable.
     consensus.disk.give_up_after(position);

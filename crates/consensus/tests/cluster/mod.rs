@@ -59,6 +59,8 @@ pub struct Machine {
     pub logic: u64,
     /// Whom it is told of when it starts, if not of all machines.
     pub peers: Option<Vec<String>>,
+    /// The right to the first start. If a power loss takes that, an operator renews it.
+    pub may_start: bool,
     pub paused: bool,
     pub sync_time: Duration,
     /// Whether a write that comes during a sync waits for the next, and how many came before this one.
@@ -135,6 +137,7 @@ impl Cluster {
         };
         let addresses: Vec<_> = (0..seats).map(address).collect();
         cluster.machines[0].disk = MemoryDisk::new(Saved::new_bank(seed, &addresses).unwrap());
+        cluster.machines[0].may_start = true;
         cluster.start_all();
         cluster
     }
@@ -162,8 +165,12 @@ impl Cluster {
             settings: self.settings.clone(),
         };
         (machine.starts, machine.paused) = (machine.starts + 1, false);
+        let mut consensus = Consensus::new(config, machine.disk.crash(), self.now);
+        if machine.may_start {
+            consensus.allow_first_start();
+        }
         machine.process = Some(Process {
-            consensus: Consensus::new(config, machine.disk.crash(), self.now),
+            consensus,
             state: Vec::new(),
             leads: None,
             healthy_voters: Vec::new(),
@@ -441,6 +448,7 @@ impl Cluster {
         }
         let start = Some(machine.starts);
         let commands: Vec<_> = std::iter::from_fn(|| process.consensus.poll_link()).collect();
+        machine.may_start &= process.consensus.awaits_first_start();
         machine.token = Some(process.consensus.token());
         let machines: BTreeMap<_, _> =
             match commands.iter().any(|c| matches!(c, LinkCommand::Dial(..))) {

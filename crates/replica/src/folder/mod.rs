@@ -23,7 +23,7 @@ use std::panic::{self, AssertUnwindSafe};
 use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 
-use allback_consensus::{Append, Entry, Past, Saved, Snapshot, Write};
+use allback_consensus::{Append, Past, Saved, Snapshot, Write};
 use allback_protocol::BankId;
 use allback_protocol::blob::DamagedBlob;
 
@@ -32,7 +32,6 @@ pub use self::blobs::free_memory;
 use self::end::{End, EndFile};
 pub(crate) use self::files::log_files_bytes;
 use self::files::{LOG, ReadError, SET_ASIDE, SNAPSHOT, file, lock, numbers, set_aside, sync_dir};
-pub(crate) use self::past::is_copy;
 pub(crate) use self::portable::save as save_portable;
 use self::recovery::{FORMAT, Found, Record, note_last_index};
 pub use self::releases::check_banks;
@@ -119,9 +118,6 @@ impl Folder {
         saved.past = past::read(dir);
         if let Some(found) = found.bank.filter(|&found| found != bank && !saved.is_blank()) {
             return Err(Error::OtherBank { dir: dir.into(), found, wanted: bank });
-        }
-        if saved.term > 1 {
-            past::forget_founding(dir)?;
         }
         // A log without this note counts as damaged, so it must be durable before the first segment.
         let end_file = EndFile::open(dir, end)?;
@@ -214,7 +210,6 @@ impl Folder {
         let is_finished = self.chore.as_ref().is_some_and(JoinHandle::is_finished);
         let mut must_sync =
             (is_finished || self.is_far_behind() || self.is_too_long()) && self.finish_chore()?;
-        let was_new = self.record.append.term <= 1;
         for write in writes {
             if self.record.append.entries.iter().map(|e| e.data.len()).sum::<usize>() > RECORD_BYTES
             {
@@ -233,12 +228,7 @@ impl Folder {
                 must_sync |= self.finish_chore()?;
             }
             match write {
-                Write::Append(append) => {
-                    if append.entries.first().is_some_and(Entry::is_founding) {
-                        past::note_founding(&self.dir)?;
-                    }
-                    self.record.append.extend(append);
-                }
+                Write::Append(append) => self.record.append.extend(append),
                 Write::Past(past) => past::write(&self.dir, past)?,
                 Write::Install(snapshot) => self.install(&snapshot)?,
                 Write::Compact(snapshot) => self.line_up(snapshot),
@@ -247,9 +237,6 @@ impl Folder {
         }
         if must_sync {
             self.sync_record()?;
-        }
-        if was_new && self.record.append.term > 1 {
-            past::forget_founding(&self.dir)?;
         }
         self.start_chore()
     }

@@ -9,6 +9,8 @@ use allback_protocol::Restoration;
 use super::files::{END, LOG, PORTABLE, RESUMING, ReadError, SET_ASIDE, SNAPSHOT, file, numbers};
 use super::{Folder, portable, recovery};
 use crate::error::{At, Error};
+use crate::first_start::Right;
+use crate::random;
 use crate::stragglers::restore_note;
 
 /// Rewrites `dir`, which must be a copy that nobody uses. Says whether it holds a replica's log.
@@ -34,7 +36,10 @@ pub fn restore_folder(dir: &Path, restoration: Restoration) -> Result<bool, Erro
             fs::remove_file(&path).at(&path)?;
         }
     }
-    let saved = found.saved.restored(restoration);
+    let saved = found.saved.restored(restoration, random());
+    if !saved.is_blank() {
+        Right::grant(dir)?;
+    }
     let append = |commit, entries| Write::Append(Append { term: saved.term, commit, entries });
     let snapshot = saved.snapshot.into_iter().map(Write::Install);
     let entries = saved.entries.into_iter().map(|entry| append(0, vec![entry]));

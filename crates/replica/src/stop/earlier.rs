@@ -51,7 +51,8 @@ impl From<OldReport> for Report {
             OldStage::Saving => Stage::Saving,
             OldStage::Saved { position, lineage, roll_call, seats } => {
                 let seats = seats.map(|all| Vec::from_iter(all.into_iter().map(|seat| (seat, ""))));
-                let barrier = codec::encode(&(position, lineage, roll_call, seats));
+                let emblems = Vec::<u64>::new();
+                let barrier = codec::encode(&(position, lineage, roll_call, seats, emblems));
                 Stage::Saved(codec::decode(&barrier).expect("a barrier is encoded so"))
             }
         };

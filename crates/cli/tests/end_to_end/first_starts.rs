@@ -1,0 +1,102 @@
+//! Banks that are new or restored, and the folders and replicas that are left from before.
+
+use std::fs;
+use std::path::Path;
+
+use serde_json::Value;
+
+use crate::harness::*;
+use crate::replicas::{Site, copy};
+
+#[test]
+fn an_image_of_a_new_banks_folder_founds_it_only_if_an_operator_says_so() {
+    let turn = Turn::take();
+    let seats = [(); 3].map(|()| free_address());
+    let (all, dir) = (seats.join(","), |n: usize| turn.path(&format!("seat-{n}")));
+    run(allback(&format!("bank create --json --peers {all} --dir")).arg(dir(0))).json();
+    copy(&dir(0), &turn.path("image"));
+    let start = || {
+        let bank = |n: usize| allback(&format!("bank --listen {} --dir", seats[n]));
+        [0, 1, 2].map(|n| Process::start(bank(n).arg(dir(n))))
+    };
+    let allow = |dir: &Path| run(allback("bank first-start --json --dir").arg(dir));
+    let replicas = start();
+    drop(connect(&all));
+    allow(&dir(0)).assert_error("awaits no first start");
+
+    drop(replicas);
+    (0..3).for_each(|n| fs::remove_dir_all(dir(n)).unwrap());
+    fs::rename(turn.path("image"), dir(0)).unwrap();
+    let _replicas = start();
+    within(60, "it says what it waits for", || {
+        let status = run(&mut allback(&format!("status --json --connect-timeout 2s --join {all}")));
+        serde_json::from_str::<Value>(&status.stdout).unwrap()["waits"][0]["kind"] == "first_start"
+    });
+    allow(&dir(1)).assert_error("awaits no first start");
+    allow(&dir(0)).json();
+    connect(&all);
+}
+
+#[test]
+fn images_of_a_restore_do_not_count_on_an_empty_folder() {
+    let turn = Turn::take();
+    let mut site = Site::start(&turn, 1);
+    site.back_up();
+    restore(&turn, &site, &[0, 1]);
+    fs::remove_dir_all(site.dir(0, 2)).unwrap();
+    copy(&site.root(), &turn.path("images"));
+    site.run_all();
+    drop(connect(&site.join()));
+
+    site.running.clear();
+    fs::remove_dir_all(site.root()).unwrap();
+    fs::rename(turn.path("images"), site.root()).unwrap();
+    site.run_all();
+    site.expect_wait("status --connect-timeout 2s", "seats_folders");
+}
+
+#[test]
+fn a_folder_that_is_left_from_an_earlier_restore_under_that_name_is_named() {
+    let turn = Turn::take();
+    let mut site = Site::start(&turn, 1);
+    site.back_up();
+    restore(&turn, &site, &[0, 1, 2]);
+    site.run_all();
+    site.ask("submit --json later t 0").json();
+    eventually("every seat has that", || {
+        site.ask("status --json").stdout.matches(r#""healthy":true"#).count() == 3
+    });
+
+    site.running.clear();
+    restore(&turn, &site, &[0, 1]);
+    site.run_all();
+    let wait = site.expect_wait("status --connect-timeout 2s", "right_folder");
+    assert!(wait.to_string().contains(&site.addresses[0][2]), "{wait}");
+    site.stop(0, 2);
+    fs::remove_dir_all(site.dir(0, 2)).unwrap();
+    site.run(0, 2);
+    assert_eq!(site.ask("status --json").json()["jobs"], serde_json::json!([]));
+}
+
+#[test]
+fn a_restored_bank_says_that_it_waits_for_the_first() {
+    let turn = Turn::take();
+    let mut site = Site::start(&turn, 2);
+    site.back_up();
+    site.generation += 1;
+    let mut restore = allback("restore --json --name monday --dir");
+    run(restore.args([site.root(), turn.path("backup")])).json();
+    (0..3).for_each(|seat| site.run(1, seat));
+    let both = site.addresses.concat().join(",");
+    let wait = site.expect_wait(&format!("status --connect-timeout 3s --join {both}"), "witnesses");
+    assert!(wait.to_string().contains("heard from bank 0"), "{wait}");
+}
+
+/// Replaces the folders of these seats by the backup's, always under the same name.
+fn restore(turn: &Turn, site: &Site, seats: &[usize]) {
+    for &seat in seats {
+        fs::remove_dir_all(site.dir(0, seat)).unwrap();
+        let backup = turn.path(&format!("backup/bank-0-{seat}"));
+        run(allback("restore --json --name monday --dir").args([site.dir(0, seat), backup])).json();
+    }
+}
