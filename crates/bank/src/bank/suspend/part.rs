@@ -59,7 +59,12 @@ pub(super) fn handle(bank: &mut Bank, cut: CutId, message: Message) {
         // It has been held up by a removal, and the job may have another home by now.
         (part, Message::Begin(terms)) if terms.are_overtaken(&bank.directory) => part,
         (old, Message::Begin(terms)) => Some(Part::begin(bank, cut, terms, old)),
-        (Some(part), Message::Drop) if part.cut == cut => return part.end(bank),
+        // The part may be of an earlier cut, if the `Begin` that would have replaced it was overtaken.
+        (Some(part), Message::Drop)
+            if part.cut.home == cut.home && part.cut.serial <= cut.serial =>
+        {
+            return part.end(bank);
+        }
         (Some(mut part), message) if part.cut == cut => {
             part.hear(bank, message);
             Some(part)

@@ -258,6 +258,32 @@ fn a_job_that_its_home_may_still_end_stands_though_a_removal_has_begun() {
 }
 
 #[test]
+fn a_pause_that_a_removal_has_overtaken_ends_with_any_later_cut_of_its_home() {
+    let (mut other, home, third) = (Home::new(), BankId(1), BankId(2));
+    [home, third].into_iter().for_each(|id| other.learn(id));
+    let job = JobId::new(home, 0);
+    let hear = |other: &mut Home, serial, message| {
+        super::handle(&mut other.0, home, CutId { job, home, serial }, message);
+        for _ in 0..3 {
+            other.apply(Command::Clock { unix_ms: other.0.events.unix_ms + 20 });
+        }
+    };
+    let terms = Terms::now(STOP, &other.0.directory).unwrap();
+    let markers = std::iter::repeat_with(|| Message::Marker).take(4);
+    for message in [Message::Begin(terms.clone()), Message::Copy].into_iter().chain(markers) {
+        hear(&mut other, 1, message);
+    }
+    other.ask(Request::Remove(membership::Order::WriteOffBank(third)));
+
+    // The home tries again before it has heard of the removal, and then gives up.
+    hear(&mut other, 2, Message::Begin(terms));
+    hear(&mut other, 0, Message::Drop);
+    assert!(other.0.windows.is_shut(job));
+    hear(&mut other, 2, Message::Drop);
+    assert!(!other.0.windows.is_shut(job) && other.0.suspensions.parts.is_empty());
+}
+
+#[test]
 fn no_job_stands_for_a_cut_between_two_other_banks() {
     let (mut home, mut other, ids) =
         (Home::new(), Home(Bank::new(BankId(1))), [0, 1, 2].map(BankId));
