@@ -149,7 +149,8 @@ All the decisions follow by subject.
 - [Roles and revocation](roles.md): where each is enforced, and whom a bank believes when it is told that it has forgotten.
 - [Ready to publish](publishing.md): a manylinux wheel without a container.
 - [A Python job's state](python-state.md): compare each variable with a clean import, and send or poison the rest.
-- [What a call has set inside a package](effects-of-calls.md): it travels or is compared, where it can be seen.
+- [A package that both sides use is known or declared](known-packages.md). Before, [calls were judged by their names](effects-of-calls.md).
+- [A program by its file](program-by-file.md): `allback.Program` is `--program` from Python.
 - [Objects that store their hashes](kept-hashes.md): two ways to mend them changed sound objects, so a reader checks the number or refuses it.
 - [A value arrives as it was, or is refused](values.md): poison that guards its name, views, and a script's `__name__`.
 - [The open bugs of shipped programs](open-bugs-of-programs.md): what was tried against each.

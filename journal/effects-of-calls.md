@@ -1,5 +1,7 @@
 # What a call has set inside a package
 
+**[Known packages](known-packages.md) have replaced the comparison and the test for an unused seed.**
+
 A main block calls `mimetypes.add_type` or `random.seed`, and [the task does not see it](bugs/state-inside-a-package.md).
 
 | option | outcome |

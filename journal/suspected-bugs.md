@@ -46,7 +46,5 @@ Each that is **shown** failed in ten runs of ten, and passed without its trigger
 
 By models that tested the clients, the operator's tools and the core. None has a script.
 
-- **Wrong in a shipped Python job:** `copyreg.pickle`, `time.tzset`, `mock.patch` and sympy's `distribute(False)` stay behind.
-- **A sound job failed** that registered with a dispatcher through an alias, and one that changed an `mp.clone()`.
 - A job whose 20,000 tasks all err parked only 58 in 80 s. With two emptied seats, the first `disk-gone` took over 10 s.
-- **By reading:** a repeated `resume` of an old copy replaces a job that has since been suspended to another place, where its later results survive. A task that wraps one of a module that was imported late may take its type. A second `.options()` resets the first.
+- **By reading:** a repeated `resume` of an old copy replaces a job that has since been suspended to another place, where its later results survive.

@@ -10,6 +10,6 @@
 
 **The cost.** Another value of such a variable makes a repeated `submit` another job, since a child may read it.
 
-**What remains.** A child's read of what may be a secret: `known/programs/childs_own_variable.sh`. To send it shows a password to every client. To refuse stops each script that has both `load_dotenv()` and a solver. We tried to refuse only a command whose scripts spell such a read. That stopped `wc -l solve.sh`, and a script that loads the file itself, and was undone.
+**A child's read of what may be a secret** now [fails the job](../known-packages.md#the-environment). To send it shows a password to every client. To refuse stops each script that has both `load_dotenv()` and a solver. We tried to refuse only a command whose scripts spell such a read. That stopped `wc -l solve.sh`, and a script that loads the file itself, and was undone.
 
-**Regression tests.** `test_only_a_task_that_depends_on_a_changed_variable_fails`.
+**Regression tests.** `test_a_changed_variable_travels_or_fails_the_job`.

@@ -10,4 +10,4 @@
 
 **The cost.** A full digest of each variable would let a reader of the job check guesses at a password that no task needs. So of one that the job does not spell, only its name, its presence and one byte travel. If the worker has it too, with another value, 1 in 256 such differences is missed. What a child or a package reads by itself is not seen.
 
-**Regression tests.** `test_only_a_task_that_depends_on_a_changed_variable_fails`.
+**Regression tests.** `test_a_changed_variable_travels_or_fails_the_job`.

@@ -6,7 +6,7 @@
 
 **The cause.** Only assignments, plain setters and a few packages' settings were looked at.
 
-**The fix.** More settings travel, and [other effects are compared](../effects-of-calls.md). What cannot be seen stays a known issue.
+**The fix.** More settings travel, and `submit` [refuses the rest](../known-packages.md).
 
 **The cost.** A job fails after such a call even if its answer would not depend on it. After an unused seed, each task compares the generator's state.
 

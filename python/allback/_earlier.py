@@ -7,9 +7,11 @@ import pickletools
 import sys
 from contextlib import suppress
 from pathlib import Path
+from types import FunctionType, ModuleType
 from typing import Any
 
-from . import _copy, _poison
+from . import _code, _copy, _poison
+from ._parts import ATOMS, attributes_of
 
 # Commit fac8da89 sent a client's state in these.
 STATE = "__notebook__.pickle", "__settings__.pickle", "__arguments__.json"
@@ -70,6 +72,15 @@ def guard_unlisted_folders(copy: str) -> None:
     sys.addaudithook(audit)
 
 
+def effect_of(function: Any) -> str:
+    """Plans up to 7 have this digest of what a package's setter can reach: its object, and the variables that it names."""
+    state = [getattr(function, "__self__", None)]
+    if type(inner := getattr(function, "__func__", function)) is FunctionType:
+        names = _code.globals_of(inner.__code__)
+        state.append(_without_caches({name: inner.__globals__.get(name) for name in names}))
+    return hashlib.sha256(_sketch(state, 5, {}).encode()).hexdigest()
+
+
 def _is_whole(data: bytes) -> bool:
     """Whether it is a pickle in which each frame ends where an instruction does."""
     with suppress(ValueError):
@@ -81,3 +92,27 @@ def _is_whole(data: bytes) -> bool:
         rest = last - frames[-1] if frames else 0
         return ends.issuperset(frames) and (rest == 0 or rest >= 1 << 16 or last > 1 << 16)
     return False
+
+
+def _without_caches(variables: dict[str, Any]) -> dict[str, Any]:
+    return {name: it for name, it in variables.items() if "cache" not in name.lower()}
+
+
+def _sketch(it: Any, depth: int, known: dict[tuple[int, int], tuple[object, str]]) -> str:
+    cls = type(it)
+    if id(cls) in ATOMS:
+        return hex(it) if cls is int else ascii(it)
+    if issubclass(cls, type | FunctionType | ModuleType) or not depth:
+        return cls.__name__
+    if (id(it), depth) not in known:
+        parts: Any
+        if issubclass(cls, dict):
+            parts = [part for pair in dict.items(it) for part in pair]
+        elif issubclass(cls, list | tuple | set | frozenset):
+            parts = [*it]
+        else:
+            parts = _without_caches(attributes_of(it)).values()
+        inner = [_sketch(part, depth - 1, known) for part in parts]
+        text = " ".join(sorted(inner) if issubclass(cls, set | frozenset) else inner)
+        known[id(it), depth] = it, hashlib.sha256(text.encode()).hexdigest()
+    return known[id(it), depth][1]

@@ -1,128 +1,191 @@
-"""State that a call of the client's has set inside a package, and that cannot be sent. It is compared instead."""
+"""Refuses a job that uses a package which its client may have changed, unless that is `_known` or declared.
+
+No name tells a setter from a query, and compiled state cannot be compared. See journal/known-packages.md.
+"""
 
 from __future__ import annotations
 
-import hashlib
-import re
+import functools
+import itertools
+import os
 import sys
-from collections.abc import Callable
-from functools import partial
-from types import BuiltinMethodType, FunctionType, MethodType, ModuleType
+from collections.abc import Iterable, Iterator, Mapping
+from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
 from typing import Any
 
-from . import _code, _contents, _modules, _poison
-from ._parts import ATOMS, attributes_of
+from . import _known, _modules, _reach
+from ._assignments import Use
+from ._packages import is_installed
+from ._parts import ABSENT, ATOMS
+from ._variables import Variables
+from .errors import AllbackError
 
-CHANGES = re.compile(
-    "set|enable|disable|config|register|unregister|(use|add|append|extend|insert|update)(_|$)"
-)
-# What these keep belongs to one process, or is only for show.
-OF_THE_PROCESS = frozenset(
-    """allback asyncio atexit builtins IPython logging loguru matplotlib multiprocessing os rich
-    seaborn structlog threading tqdm""".split()  # noqa: SIM905
-)
-# The modules that have a generator, and its state. That ends in how many of its words have been used.
-GENERATORS: dict[str, Callable[[Any], tuple[int, ...]]] = {
-    "random": lambda it: it.getstate()[1],
-    "numpy.random": lambda it: (*(state := it.get_state())[1].tolist(), state[2]),
-}
-AFTER_SEEDING = 624
-DEPTH = 5
-
-# In a job's process: the state of each generator that lacks its client's seed.
-unseeded: dict[str, tuple[int, ...]] = {}
+# The methods of a container that leave it as it is.
+QUERIES = frozenset(["get", "keys", "values", "items", "copy", "index", "count"])
+CONTAINERS = dict, list, set
+NAMED = FunctionType, BuiltinFunctionType, MethodType, type
+# Among the flags of a class that is written in Python.
+HEAP_TYPE = 1 << 9
 
 
-def may_change_state(function: Any) -> bool:
-    is_seen = type(function) in (FunctionType, MethodType) or (
-        type(function) is BuiltinMethodType and _contents.is_container(function.__self__)
-    )
-    return is_seen and bool(CHANGES.match(function.__name__))
+def used_by_job(variables: Variables, words: set[str], given: Iterable[object]) -> set[str]:
+    """The packages, for a job whose code has these `words` and whose arguments have what is `given`."""
+    modules = {it.removeprefix("import ") for it in words if it.startswith("import ")}
+    modules.update(_module_of(it, variables) for it in given)
+    if words & {"import_module", "__import__", "eval", "exec"}:
+        modules.update(sys.modules)
+    return _packages(modules, variables)
 
 
-def digest(function: Any) -> str:
-    """Of the data that it can reach: its object, and the variables that its code names."""
-    state = [getattr(function, "__self__", None)]
-    if type(inner := getattr(function, "__func__", function)) is FunctionType:
-        names = _code.globals_of(inner.__code__)
-        state.append(_without_caches({name: inner.__globals__.get(name) for name in names}))
-    return hashlib.sha256(_sketch(state, DEPTH, {}).encode()).hexdigest()
+def refuse_unknown(
+    variables: Variables, runs: list[_reach.Run], used: set[str], carried: set[Use]
+) -> None:
+    """The job has `used` these packages, and the `carried` assignments among the client's `runs` travel with it."""
+    unknown = {it for it in used if not (_known.is_known(it) or _reach.is_declared(it, variables))}
+    used, causes = _with_needs(used, variables), dict[str, str]()
+    needs = functools.cache(lambda it: _with_needs({it}, variables) if unknown else set())
+    for package, is_call, cause in _changes(variables, runs, carried):
+        is_used = package in used or (is_call and package in _known.ALWAYS)
+        is_free = package in _known.OF_THE_PROCESS or _reach.is_declared(package, variables)
+        if not is_free and (is_used or unknown & needs(package)):
+            causes.setdefault(package, cause)
+    if causes:
+        own = variables.imports.stays_behind.get(variables.imports.script or "__main__", [])
+        found = "; ".join(f"{package}, by {cause}" for package, cause in causes.items())
+        raise AllbackError(
+            f"this program may have changed what its job uses too: {found}. State inside a "
+            "package does not travel. So make all definitions and settings that tasks need at the "
+            "top of a module, in the task, or in the `@allback.setup` of an `allback.Program`. "
+            f"If no task needs the rest, say `__stays_behind__ = {[*own, *causes]}`"
+        )
 
 
-def unused_seed(module: str) -> str | None:
-    """A digest of its generator, if that was seeded by a number and nothing has been drawn since."""
-    state = GENERATORS[module](sys.modules[module])
-    is_unused = state[-1] == AFTER_SEEDING and _has_a_small_seed(state)
-    return hashlib.sha256(repr(state).encode()).hexdigest() if is_unused else None
+def _changes(
+    variables: Variables, runs: list[_reach.Run], carried: set[Use]
+) -> Iterator[tuple[str, bool, str]]:
+    """Each package that the client may have changed, whether by a call, and where."""
+    sent = {id(it.holder) for it in variables.all.values() if it.kind == "contents"}
+    for run in runs:
+        is_sent = run.use in carried or any(id(it) in sent for _, it in run.way)
+        if not (is_sent or _is_of_the_process(run)):
+            yield from ((it, False, str(run)) for it in _assigned_in(run, variables))
+            yield from ((it, True, str(run)) for it in _called(run, variables))
+    spaces = map(_modules.variables, variables.modules.values())
+    pairs = (it for space in spaces for it in [*space.items()] if not it[0].startswith("__"))
+    held = [*{id(it): it for _, it in pairs}.values()]
+    stored = {it.use.last for it in runs if it.use.kind == "store"}
+    for run in (it for it in runs if it.use.kind == "given"):
+        # A parameter may stand for it.
+        entries = vars(given) if issubclass(type(given := run.way[-1][1]), type) else {}
+        if any(id(type(entries[name])) in ATOMS for name in stored & entries.keys()):
+            packages = _packages([_module_of(given, variables)], variables)
+            yield from ((it, False, str(run)) for it in packages)
+    for holder in (it for it in held if issubclass(type(it), ModuleType | type)):
+        # No text shows what a parameter stands for, but the function that was put there does.
+        for name, it in [*_entries(holder).items()]:
+            module = it.__module__ if type(it) is FunctionType else ""
+            if module in variables.imports.typed_in or (
+                module in variables.parts.own and name in stored
+            ):
+                packages = _packages([_module_of(holder, variables)], variables)
+                yield from ((package, False, f"your function as `{name}`") for package in packages)
+    if any(it.use.kind == "call" and it.use.last in _reach.UNSEEN for it in runs):
+        words = _reach.unseen_words(variables.imports)
+        modules = {*variables.imported, *(_module_of(it, variables) for it in held)}
+        for package in sorted(_packages(modules, variables)):
+            if not _known.is_known(package) or _has_door(package, words):
+                yield package, True, "code without a text, as at a prompt"
 
 
-def forbid_draws(module: str) -> None:
-    """While the job has not seeded that generator itself, by whichever name a module has for that."""
-    state = partial(GENERATORS[module], sys.modules[module])
-    first = unseeded[module] = state()
-
-    def seed(usual: Callable[..., object], /, *args: object, **kwargs: object) -> None:
-        check_draws()
-        unseeded.pop(module, None)
-        usual(*args, **kwargs)
-        # A task may put back a state that it has saved.
-        if state() == first:
-            unseeded[module] = first
-
-    for name in "seed", "setstate", "set_state":
-        if usual := getattr(sys.modules[module], name, None):
-            _modules.replace(usual, partial(seed, usual))
+def _entries(holder: Any) -> Mapping[str, Any]:
+    return vars(holder) if issubclass(type(holder), type) else _modules.variables(holder)
 
 
-def check_draws() -> None:
-    for module, state in [*unseeded.items()]:
-        if GENERATORS[module](sys.modules[module]) != state:
-            _poison.fail(
-                f"the client's `{module}.seed` cannot travel, since every process would draw the "
-                "same numbers. Make that call in the task"
-            )
+def _is_of_the_process(run: _reach.Run) -> bool:
+    """Such as `sys.argv` and `os.environ`."""
+    pairs = itertools.pairwise(run.way)
+    found = (it for (_, of), (key, it) in pairs if (of is sys or of is os) and key in _known.OWN)
+    return any(not issubclass(type(it), ModuleType) for it in found)
 
 
-def _has_a_small_seed(state: tuple[int, ...]) -> bool:
-    """Whether a Mersenne Twister got one word as its seed, and not the system's noise.
-
-    Numpy makes each word of the one before. Python stirs the seed into such a series in two rounds, undone here.
-    """
-
-    def stirred(word: int, factor: int) -> int:
-        return (word ^ word >> 30) * factor
-
-    def series(first: int) -> list[int]:
-        words = [first]
-        for at in range(1, 12):
-            words.append((stirred(words[-1], 1812433253) + at) % 2**32)
-        return words
-
-    start = series(19650218)
-    halfway = [(state[at] + at ^ stirred(state[at - 1], 1566083941)) % 2**32 for at in range(12)]
-    seeds = (halfway[at] - (start[at] ^ stirred(halfway[at - 1], 1664525)) for at in range(6, 12))
-    return series(state[0]) == [*state[:12]] or len({it % 2**32 for it in seeds}) == 1
+def _assigned_in(run: _reach.Run, variables: Variables) -> set[str]:
+    """The package whose variable, class or container it may change."""
+    kind, (last, value) = run.use.kind, run.way[-1]
+    if kind == "given" and issubclass(type(value), (ModuleType, *CONTAINERS)):
+        way = run.way
+    elif kind == "call" and run.way[1:] and issubclass(type(run.way[-2][1]), CONTAINERS):
+        way = [] if last in QUERIES else run.way[:-1]
+    elif kind in ("store", "patch") and not _is_as_it_was(run.use, last, value):
+        way = run.way[:-1]
+    else:
+        way = []
+    for _, it in reversed(way):
+        is_named = id(it) in variables.named and it is not ABSENT
+        if is_named or issubclass(type(it), type | FunctionType):
+            return _packages([_module_of(it, variables)], variables)
+    return set()
 
 
-def _without_caches(variables: dict[str, Any]) -> dict[str, Any]:
-    return {name: it for name, it in variables.items() if "cache" not in name.lower()}
+def _called(run: _reach.Run, variables: Variables) -> Iterator[str]:
+    """To name anything of a package but a constant counts as a call, unless it is known to leave no state behind."""
+    if run.use.kind in ("store", "patch") or id(type(run.way[-1][1])) in ATOMS:
+        return
+    names = {*run.use.keywords, *(key for key, _ in run.way if type(key) is str)}
+    names.update(getattr(it, "__name__", "") for _, it in run.way if type(it) in NAMED)
+    for package in _packages((_module_of(it, variables) for _, it in run.way), variables):
+        if _known.is_known(package):
+            yield from [package] * _has_door(package, names)
+        elif names.isdisjoint(_known.CARRIED.get(package, "").split()):
+            yield package
 
 
-def _sketch(it: Any, depth: int, known: dict[tuple[int, int], tuple[object, str]]) -> str:
-    cls = type(it)
-    if id(cls) in ATOMS:
-        return hex(it) if cls is int else ascii(it)
-    if issubclass(cls, type | FunctionType | ModuleType) or not depth:
-        return cls.__name__
-    if (id(it), depth) not in known:
-        parts: Any
-        if issubclass(cls, dict):
-            parts = [part for pair in dict.items(it) for part in pair]
-        elif issubclass(cls, list | tuple | set | frozenset):
-            parts = [*it]
-        else:
-            parts = _without_caches(attributes_of(it)).values()
-        inner = [_sketch(part, depth - 1, known) for part in parts]
-        text = " ".join(sorted(inner) if issubclass(cls, set | frozenset) else inner)
-        known[id(it), depth] = it, hashlib.sha256(text.encode()).hexdigest()
-    return known[id(it), depth][1]
+def _has_door(package: str, names: set[str]) -> bool:
+    return not names.isdisjoint(_known.DOORS.get(package, "").split())
+
+
+def _is_as_it_was(use: Use, name: object, value: Any) -> bool:
+    """Whether a package still has its own code under that name, since the statement was undone or has not run."""
+    value = value.__func__ if type(value) in (classmethod, staticmethod) else value
+    if type(value) is FunctionType:
+        file = value.__code__.co_filename
+        return value.__code__.co_name == name and (is_installed(file) or "<frozen" in file)
+    if use.kind == "patch" and (value is ABSENT or issubclass(type(value), ModuleType)):
+        # It was the name of a file or of a logger.
+        return True
+    cls = value if type(value) is type else type(value)
+    return not cls.__flags__ & HEAP_TYPE and getattr(value, "__name__", ABSENT) == name
+
+
+def _module_of(it: Any, variables: Variables) -> str:
+    how, module, *_ = f"{variables.named.get(id(it), '- -')}".split()
+    if how in ("module", "variable"):
+        return module
+    if type(it) is MethodType or (type(it) is BuiltinFunctionType and it.__module__ is None):
+        return _module_of(it.__self__, variables)
+    is_code = issubclass(type(it), type | FunctionType | BuiltinFunctionType)
+    return str((it if is_code else type(it)).__module__)
+
+
+def _packages(modules: Iterable[str], variables: Variables) -> set[str]:
+    """Those that these are parts of. A compiled module of the user's is one by itself."""
+    others = (it for it in [*modules] if it not in variables.parts.own)
+    found = (it for it in others if issubclass(type(sys.modules.get(it)), ModuleType))
+    return {it if it in variables.imports.files else _known.package(it) for it in found}
+
+
+def _with_needs(packages: set[str], variables: Variables) -> set[str]:
+    """These, and all that the unknown among them have imported."""
+    found = {*packages}
+    for package in (unread := [*packages]):
+        if not _known.is_known(package):
+            new = _needs(package, variables) - found
+            found |= new
+            unread += new
+    return found
+
+
+def _needs(package: str, variables: Variables) -> set[str]:
+    modules = (it for name, it in _modules.loaded().items() if name.partition(".")[0] == package)
+    held = (it for module in modules for it in [*_modules.variables(module).values()])
+    code = (it for it in held if issubclass(type(it), ModuleType | type | FunctionType))
+    return _packages({_module_of(it, variables) for it in code}, variables)

@@ -1,7 +1,7 @@
 """The variables of the environment that a client has changed in ways that `_settings` does not see.
 
-Most may be secrets, as from a file `.env`, so only digests travel. A task fails if it reads one that differs, or
-runs a command that the client's changes to `PATH` have made another.
+Most may be secrets, as from a file `.env`, so only digests travel. A job fails on a worker where one differs, if it uses
+anything that may read the environment. Any other job, and one of a plan up to 7, fails only as its code reads that one.
 """
 
 import hashlib
@@ -10,7 +10,6 @@ import re
 import shutil
 import sys
 from collections.abc import Collection, Iterator
-from contextlib import suppress
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -18,6 +17,11 @@ from . import _assignments, _modules, _poison
 
 # A module says so in its `__stays_behind__` to have its tasks read the worker's.
 NAME = "os.environ"
+# Test runners, notebooks, debuggers and the libraries of numbers set these for themselves.
+OF_TOOLS = re.compile(
+    r"(ALLBACK|PYTEST|COV_CORE|COVERAGE|PYDEVD|JPY|KMP)_.*|(GIT_)?PAGER|CLICOLOR(_FORCE)?|FORCE_COLOR"
+    r"|\w+_NUM_THREADS|TERM|MPLBACKEND|LC_CTYPE|PYTHONPATH"
+)
 SHELLS = "sh", "bash", "dash", "zsh"
 EXPANDED = re.compile(r"\$\{?(\w+)")
 
@@ -52,32 +56,20 @@ def changes(imports: _modules.Imports, texts: Iterator[str]) -> dict[str, bytes]
     return {name: _digest(name) if name in named else _hint(name) for name in changed}
 
 
-def commands(imports: _modules.Imports) -> list[str]:
-    """In a client: those that lead to another program than at its start."""
-    paths = [it.get("PATH", os.defpath) for it in (_first(imports), os.environ)]
-    found: list[dict[str, str]] = [{}, {}]
-    for path, programs in zip(paths, found, strict=True) if paths[0] != paths[1] else ():
-        for folder in map(os.path.realpath, reversed(path.split(os.pathsep))):
-            with suppress(OSError):
-                files = (it for it in os.scandir(folder) if it.is_file() and os.access(it, os.X_OK))
-                programs.update((it.name, it.path) for it in files)
-    moved = {name for name, _ in found[0].items() ^ found[1].items()}
-    return sorted(
-        name for name in moved if len({os.path.realpath(it.get(name, "/")) for it in found}) > 1
-    )
-
-
 def restore(harmless: dict[str, str], before_imports: dict[str, str]) -> None:
     """In a job's process, after its imports. What those have set is right."""
     os.environ.update({k: v for k, v in harmless.items() if os.getenv(k) == before_imports.get(k)})
 
 
 def guard(
-    clients: dict[str, bytes], others: Collection[str], before_imports: dict[str, str]
+    clients: dict[str, bytes],
+    others: Collection[str],
+    before_imports: dict[str, str],
+    may_read_any: bool,
 ) -> None:
     """In a job's process, after its imports. What those have set is right, though a path in it differs.
 
-    `others` are the client's `commands`.
+    A plan up to 7 has the `others`: the commands that its client's `PATH` has made other programs.
     """
     data: dict[bytes, bytes] = os.environ._data  # type: ignore[attr-defined]
     differing = {
@@ -86,6 +78,12 @@ def guard(
         if digest not in (_digest(name), _hint(name))
         and os.environ.get(name) == before_imports.get(name)
     }
+    for name, digest in sorted(clients.items()) if may_read_any else ():
+        is_imports_path = name not in differing and "/" in os.environ.get(name, "")
+        if not (
+            digest in (_digest(name), _hint(name)) or is_imports_path or OF_TOOLS.fullmatch(name)
+        ):
+            _refuse(name)
     # One that goes through the whole environment asks for these very objects, and may need none of them.
     listed = {name: os.fsdecode(os.fsencode(name)) for name in differing}
 
@@ -139,7 +137,8 @@ def _read_by(program: str, words: Any, others: Collection[str]) -> list[str]:
 def _refuse(name: str) -> NoReturn:
     _poison.fail(
         f"the client has changed `os.environ[{name!r}]`, and this worker's differs. Set it at the "
-        f"top of a module, pass it as an argument, or say `__stays_behind__ = {[NAME]}`"
+        "top of a module or in the `@allback.setup` of an `allback.Program`. If no task needs it, "
+        f"say `__stays_behind__ = {[NAME]}`"
     )
 
 

@@ -82,6 +82,8 @@ class Plan(NamedTuple):
     tracked_classes: Sequence[_cloudpickling.Tracked] = ()
     # The variables of the environment that travel though no task names them.
     harmless: dict[str, str] | None = None
+    # Whether the job uses anything that may read the environment unseen, such as a package or a command.
+    may_read_environment: bool = False
 
 
 def runtime(format: int = FORMAT) -> str:
@@ -189,7 +191,9 @@ def _load_clients(copy: str, launch: Launch, secret: bytes) -> None:
     sys.meta_path.append(_importing.Lacking(plan.found, plan.late.installed if plan.late else ()))
     _settings.restore(plan.settings or [])
     _environment.restore(plan.harmless or {}, environment)
-    _environment.guard(plan.environment or {}, {*plan.other_commands}, environment)
+    _environment.guard(
+        plan.environment or {}, {*plan.other_commands}, environment, plan.may_read_environment
+    )
     _copy.make_copies_writable()
     spelling.apply_to_arguments(plan.size)
     _copy.follow_links_in_commands()

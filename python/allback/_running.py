@@ -16,7 +16,6 @@ from . import (
     _context,
     _copy,
     _earlier,
-    _effects,
     _hindrances,
     _job,
     _modules,
@@ -26,6 +25,7 @@ from . import (
     _pickling,
     _poison,
     _reading,
+    _seeds,
     _threads,
     _unshipped,
 )
@@ -100,8 +100,8 @@ def run(
                 end_child(SystemExit())
             if cx._has_had_scopes:
                 cx._check_scopes()
-            if _effects.unseeded:
-                _effects.check_draws()
+            if _seeds.unseeded:
+                _seeds.check_draws()
             if proof:
                 _unshipped.check_after(name, proof)
             if result is not None:

@@ -12,6 +12,7 @@ import random
 import sys
 import weakref
 from collections.abc import Collection, Iterable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from graphlib import TopologicalSorter
 from pathlib import PosixPath
@@ -322,6 +323,11 @@ class _Sender(cloudpickle.Pickler):  # type: ignore[misc]
             return cls, (_OfAPath(it) if _paths.absolute(it) else str(it),)
         if issubclass(cls, type) and (variables.digester.place(it) or " ")[0].endswith("<class>"):
             return _parts.make_class, _parts.shape(it)
+        if issubclass(cls, type) and it.__module__ not in variables.parts.own:
+            # It was made at run time for one object, as for a context of mpmath's, and a copy is not whole.
+            with suppress(KeyError):
+                if vars(sys.modules[it.__module__])[it.__qualname__] is not it:
+                    raise TypeError(f"{it.__module__} has another class called {it.__qualname__}")
         # A method would be looked up in the poison as it is unpickled.
         whole = it.__self__ if cls is MethodType or cls is BuiltinMethodType else it
         parts, names = variables.parts.of(it), lineage(type(whole))

@@ -1,17 +1,15 @@
 """What a client has set inside packages, such as `mp.dps = 40`. A job's processes get the same values.
 
 Packages change their own state all the time, so a comparison cannot tell a setting from a cache. A setting is
-what the user's code assigns, or what a well-known package gives to a getter. The `_effects` of other
-calls are only compared.
+what the user's code assigns, or what a well-known package gives to a getter. `_effects` refuses a job that
+may need any other state.
 """
 
 from __future__ import annotations
 
 import contextvars
 import decimal
-import dis
 import os
-import re
 import sys
 import threading
 from collections.abc import Callable, Iterator
@@ -20,14 +18,14 @@ from functools import partial, reduce
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from . import _assignments, _contents, _effects, _modules, _parts, _z3
+from . import _assignments, _contents, _earlier, _modules, _parts, _seeds, _z3
 from ._assignments import Step
 from ._parts import ABSENT, ATOMS
+from ._reach import Run, is_declared
 from ._variables import Variables
 from .errors import AllbackError
 
-SETTER = re.compile("set|use|enable|disable|config")
-# The steps to a digest, which cannot be put in place.
+# The steps to a digest, which cannot be put in place. Only plans up to 7 have the first.
 COMPARED = "effect", "seed"
 
 
@@ -128,17 +126,22 @@ KNOWN: dict[str, tuple[Callable[[Any], Any], Callable[[Any, Any], object]]] = {
         lambda it, n: it.setrecursionlimit(max(n, it.getrecursionlimit())),
     ),
 }
-NOT_COMPARED = _effects.OF_THE_PROCESS | {name.partition(".")[0] for name in KNOWN}
 # Each thread has its own of these.
 OF_THREADS = "decimal", "gmpy2", "numpy"
 
 
-def here(variables: Variables, words: set[str]) -> list[Setting]:
-    """Those of this client, for a job whose code has these `words`."""
-    assigned = sorted(_assigned(variables, words), key=lambda it: not it.is_imports)
+def here(
+    variables: Variables, words: set[str], runs: list[Run]
+) -> tuple[list[Setting], set[_assignments.Use]]:
+    """Those of this client for a job whose code has these `words`, and the assignments that they stand for."""
+    pairs = [*_assigned(variables, words)]
+    assigned = sorted((it for _, it in pairs), key=lambda it: not it.is_imports)
     found = {(it.module, it.steps): it for it in assigned}
     settings = [*found.values(), *_of_z3(variables.imports), *_compiled(variables), *_known()]
-    return sorted(settings, key=lambda it: it.steps[-1][0] in COMPARED)
+    called = (it.way[-1][1] for it in runs if it.use.kind != "store")
+    seeded = (it for it in _seeds.seeded_by(called) if not is_declared(it, variables))
+    settings += (Setting(it, (("seed", it),), _seeds.digest(it)) for it in seeded)
+    return settings, {use for use, _ in pairs}
 
 
 def chosen(settings: list[Setting]) -> list[str]:
@@ -179,36 +182,29 @@ def restore(settings: list[Setting]) -> None:
     _modules.after_import(by_module.__contains__, apply)
 
 
-def _assigned(variables: Variables, words: set[str]) -> Iterator[Setting]:
+def _assigned(variables: Variables, words: set[str]) -> Iterator[tuple[_assignments.Use, Setting]]:
     for module, text in _assignments.texts(variables.imports):
         space = _modules.variables(sys.modules[module])
         staying = tuple(f"{it}." for it in variables.imports.stays_behind.get(module, ()))
         is_imported = module in variables.imports.files
-        for target in _assignments.targets(text):
-            if f"{_assignments.shown(target.name, target.steps)}.".startswith(staying):
+        for use in _assignments.uses(text):
+            is_imports = is_imported and use.is_at_top
+            is_spelt = all(kind != "?" for kind, _ in use.steps)
+            if use.kind != "store" or not is_spelt or f"{use}.".startswith(staying):
                 continue
             # The statement may never have run, or its name may be a local variable's.
             with suppress(Exception):
-                for it in _resolve(target, space, variables):
-                    is_imports = is_imported and target.is_at_top
-                    kind = it.steps[-1][0]
-                    is_tasks = kind == "effect" and target.called in words
-                    if is_tasks or (kind in COMPARED and is_imports):
-                        # The job makes that call itself.
-                        continue
+                for it in _resolve(use, space, variables):
                     # A worker's own import knows its own paths better.
                     if _may_travel(it, words) and not (is_imports and "/" in repr(it.value)):
-                        yield it._replace(is_imports=is_imports)
+                        yield use, it._replace(is_imports=is_imports)
 
 
 def _resolve(
-    target: _assignments.Target, space: dict[str, Any], variables: Variables
+    use: _assignments.Use, space: dict[str, Any], variables: Variables
 ) -> Iterator[Setting]:
-    """The values inside a package that a statement sets."""
-    it, steps = space.get(target.name, ABSENT), [*target.steps]
-    if it is ABSENT:
-        top, *names = target.origin.split(".")
-        it, steps = sys.modules[top], [*((".", name) for name in names), *steps]
+    """The value inside a package that a statement sets."""
+    it, steps = use.start(space)
     while not (place := _place(it, variables)):
         if not issubclass(type(it), ModuleType):
             return
@@ -218,26 +214,7 @@ def _resolve(
         if issubclass(type(it), ModuleType):
             module, way = it.__name__, ()
         it, way = _take(it, step), (*way, step)
-    if not target.is_call:
-        yield Setting(module, way, it)
-    elif target.called == "seed" and module in _effects.GENERATORS:
-        # One that the client has drawn from may well be only for its own use.
-        if seed := _effects.unused_seed(module):
-            yield Setting(module, (("seed", module),), seed)
-    elif values := _stored_by(it):
-        for name, value in values.items():
-            yield Setting(it.__globals__["__name__"], ((".", name),), value)
-    elif _effects.may_change_state(it) and module.partition(".")[0] not in NOT_COMPARED:
-        yield Setting(module, (*way, ("effect", None)), _effects.digest(it))
-
-
-def _stored_by(setter: Any) -> dict[str, Any]:
-    if type(setter) is not FunctionType or not SETTER.match(setter.__name__):
-        return {}
-    stores = (step for step in dis.get_instructions(setter) if step.opname == "STORE_GLOBAL")
-    values = {step.argval: setter.__globals__[step.argval] for step in stores}
-    # Half of its effect would be worse than none.
-    return values if _is_plain([*values.values()]) else {}
+    yield Setting(module, way, it)
 
 
 def _of_z3(imports: _modules.Imports) -> Iterator[Setting]:
@@ -304,9 +281,9 @@ def _take(holder: Any, step: Step) -> Any:
         case "z3", name:
             return holder.get_param(name)
         case "effect", _:
-            return _effects.digest(holder)
+            return _earlier.effect_of(holder)
         case "seed", module:
-            return _effects.unused_seed(module)
+            return _seeds.digest(module)
     return holder[step[1]]
 
 
@@ -324,7 +301,7 @@ def _put(holder: Any, step: Step, value: Any) -> None:
                 "name it in `__stays_behind__`"
             )
         case "seed", module:
-            _effects.forbid_draws(module)
+            _seeds.forbid_draws(module)
         case _, key:
             holder[key] = value
 

@@ -24,15 +24,18 @@ from . import (
     _clean,
     _cloudpickling,
     _code,
+    _effects,
     _environment,
     _hashes,
     _importing,
     _job,
+    _known,
     _lookups,
     _native,
     _packages,
     _paths,
     _pickling,
+    _reach,
     _settings,
     _unshipped,
 )
@@ -124,7 +127,10 @@ def gather(
     late = _importing.LateImports.here(imports, imported)
     _add(program, late.files.values())
     found = sorted(filter(_can_be_imported, variables.imported))
-    settings = _settings.here(variables, words)
+    runs = _reach.since_imports(variables)
+    settings, carried = _settings.here(variables, words, runs)
+    used = _effects.used_by_job(variables, words, arguments.named)
+    _effects.refuse_unknown(variables, runs, used, carried)
 
     digests = variables.digests
     if may_repeat and any(digests.get(key) != it for key, it in clean.items()):
@@ -167,9 +173,10 @@ def gather(
         settings,
         _environment.changes(imports, chain(words, arguments.texts, _lookups.texts_in(values))),
         arguments.size,
-        _environment.commands(imports),
+        (),
         _cloudpickling.tracked(),
         harmless,
+        not used <= _known.STATELESS,
     )
     program.outline_around(start)
     program.add_file(_job.LAUNCH, json.dumps(launch).encode())

@@ -4,6 +4,9 @@ import pytest
 
 import allback
 
+# Under a test runner each function may have run. Those that use it here run only in tasks.
+__stays_behind__ = ["ctypes"]
+
 # In the background of a script SIGINT is ignored, and every program that a test starts would
 # inherit that. They do not inherit a handler.
 signal.signal(signal.SIGINT, signal.default_int_handler)

@@ -112,7 +112,7 @@ CASES = {
         "len(rules.TABLE), last is rules.TABLE[199_999]",
     ),
     "a structure": (
-        "from ctypes import *\nclass P(Structure): _fields_ = [('x', c_int * 2)]\nC = CDLL(None)",
+        "from ctypes import *\nclass P(Structure): _fields_ = [('x', c_int * 2)]\nC = CDLL(None)\n__stays_behind__ = ['ctypes']",
         "",
         "rules.P((1, 2)).x[1], rules.C.abs(-1)",
     ),

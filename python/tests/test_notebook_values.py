@@ -493,7 +493,7 @@ CHANGES = {
         "rules.N = rules.Config(5); import taking",
         "taking.N.n, taking.N is rules.N",
     ),
-    "the environment": ("os.environ['A'] = 'b'", "rules.environ is os.environ"),
+    "the environment": ("os.environ['A'] = '1'", "rules.environ is os.environ"),
     "an imported list that has changed": (
         "import multiprocessing; from rules import ALL; ALL.append(1)",
         "rules.ALL",
@@ -503,7 +503,7 @@ CHANGES = {
     "threads": ("rules.THREADS.submit(int).result()", "rules.THREADS.submit(int).result()"),
     "a log": ("rules.LOG.warning('')", "rules.N"),
     "a library with a flag": (
-        "rules.size(-1); rules.__stays_behind__ = ['_libc', 'READY']",
+        "rules.size(-1); rules.__stays_behind__ = ['_libc', 'READY', 'ctypes']",
         "rules.size(-3)",
     ),
     "a seed": (

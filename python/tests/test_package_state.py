@@ -16,7 +16,7 @@ def look(cx): return {answer}
 if __name__ == "__main__":
     {call}
     try: print(allback.Client().run(look).results == [look(None)])
-    except allback.JobFailed as error: print(error)
+    except allback.AllbackError as error: print(error)
 """
 # What is imported, what the main block then does, what the task asks, and the error if there must be one.
 CASES = [
@@ -40,18 +40,26 @@ CASES = [
         "(s := r.getstate()), r.seed(2), r.setstate(s), r.random()",
         "seed`",
     ),
+    ("random", "random.seed(1); N = random.randrange(9)", "random.choice([N])", "`random.seed`"),
     # These are sound.
     ("numpy", "numpy.random.seed(1)", "numpy.random.seed(2), numpy.random.rand()"),
     ("random; from random import seed; import os", "seed(1)", "seed(2), random.random()"),
     ("random", "random.seed(1)", "random.setstate(random.Random(2).getstate()), random.random()"),
-    ("random", "random.seed(None)", "random.choice([1])"),
-    ("random, sys", "if sys.argv[1:]: random.seed(1)", "random.choice([1])"),
-    ("numpy", "numpy.random.seed(None)", "numpy.random.choice([1])"),
     ("random", "random.seed(1)", "random.seed(2), random.random()"),
     ("random", "random.seed(1)", "random.Random(2).random()"),
-    ("random", "random.seed(1); N = random.randrange(9)", "random.choice([N])"),
+    ("random", "random.seed(1); __stays_behind__ = ['random']", "random.choice([1])"),
+    (
+        "numpy",
+        "numpy.random.seed(1); __stays_behind__ = ['numpy.random']",
+        "numpy.random.choice([1])",
+    ),
     ("mimetypes", "mimetypes.add_type('a/b', '.ab')", "1"),
-    ("mimetypes, sys", "if sys.argv[1:]: mimetypes.add_type('a/b', '.ab')", "mimetypes.inited"),
+    (
+        "mimetypes, sys",
+        "if sys.argv[1:]: mimetypes.add_type('a/b', '.ab')",
+        "mimetypes.inited",
+        "add_type`",
+    ),
     ("logging", "logging.disable(); logging.root.setLevel(1)", "[logging.info('')]"),
 ]
 

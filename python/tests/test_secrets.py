@@ -35,7 +35,7 @@ text = f"PASSWORD = {{input()!r}}" + {LOOK!r}
 linecache.cache["<cell>"] = 0, None, text.splitlines(True), "<cell>"
 exec(compile(text, "<cell>", "exec"))
 """,
-    "the environment and a package": f"""{LOOK}
+    "the environment and a package": f"""{LOOK.replace("os.getcwd()", "__file__")}
 import smtplib
 if __name__ == "__main__":
     os.environ["TOKEN"] = smtplib.TOKEN = input()

@@ -10,7 +10,9 @@ from test_same_when_shipped import join_env
 
 
 @pytest.mark.parametrize(
-    ("words", "first"), [(["-"], "import allback"), (["main.py"], "")], ids=["no text", "z3 first"]
+    ("words", "first"),
+    [(["-"], "import allback; __stays_behind__ = ['z3']"), (["main.py"], "")],
+    ids=["no text", "z3 first"],
 )
 def test_the_settings_of_solvers_travel(bare, words, first):
     script = f"""{first}
@@ -37,25 +39,33 @@ def setting(name): return os.environ.get(name, 3)
 @allback.task
 def look(cx): return [%s]
 if __name__ == "__main__":
-    os.environ.update(["DEPTH=9".split("=")], PATH=os.path.abspath("bin") + ":" + os.environ["PATH"])
+    %s
     os.environ.update(MODE="exact"), os.environ.setdefault("WIDTH", str(2 * 4))
     try: print(*allback.Client().run(look).results)
     except allback.JobFailed as failure: print(failure)
 """
+DEPTH = 'os.environ.update(["DEPTH=9".split("=")])', "os.environ['DEPTH']"
+PATH = (
+    'os.environ.update(PATH=os.path.abspath("bin") + ":" + os.environ["PATH"])',
+    "os.environ['PATH']",
+)
 READS = {
-    "setting('DEPTH')": "os.environ['DEPTH']",
-    "setting('depth'.upper())": "os.environ['DEPTH']",
-    "os.path.expandvars('$DEPTH')": "os.environ['DEPTH']",
-    "os.system('exit $DEPTH')": "os.environ['DEPTH']",
-    "subprocess.call(['false'], env=os.environ.copy())": "os.environ['PATH']",
-    "subprocess.getoutput('env | grep -i -e ^mode= -e ^width= | sort').split()": "['MODE=exact', 'WIDTH=8']",
-    "shutil.which('false')": "os.environ['PATH']",
-    "subprocess.call(['true'], env={**os.environ}), os.system('true'), not shutil.which('sh')": "[0, 0, False]",
+    "setting('DEPTH')": DEPTH,
+    "setting('depth'.upper())": DEPTH,
+    "os.path.expandvars('$DEPTH')": DEPTH,
+    "os.system('exit $DEPTH')": DEPTH,
+    "subprocess.call(['false'], env=os.environ.copy())": PATH,
+    "shutil.which('false')": PATH,
+    "subprocess.getoutput('env | grep -i -e ^mode= -e ^width= | sort').split()": (
+        "",
+        "['MODE=exact', 'WIDTH=8']",
+    ),
 }
 
 
 @pytest.mark.parametrize("read", READS)
-def test_only_a_task_that_depends_on_a_changed_variable_fails(bare, read):
-    put({"main.py": ENVIRONMENT % read, "bin/false": "#!/bin/sh"})
+def test_a_changed_variable_travels_or_fails_the_job(bare, read):
+    change, wanted = READS[read]
+    put({"main.py": ENVIRONMENT % (read, change), "bin/false": "#!/bin/sh"})
     os.chmod("bin/false", 0o755)
-    assert READS[read] in output("main.py", env=join_env(bare))
+    assert wanted in output("main.py", env=join_env(bare))

@@ -1,0 +1,60 @@
+"""A client's `random.seed`, which cannot travel. A task fails if it draws from that generator without seeding it."""
+
+from __future__ import annotations
+
+import hashlib
+import sys
+from collections.abc import Callable, Iterable
+from functools import partial
+from typing import Any
+
+from . import _modules, _poison
+
+# The modules that have a generator, and its state.
+GENERATORS: dict[str, Callable[[Any], tuple[int, ...]]] = {
+    "random": lambda it: it.getstate()[1],
+    "numpy.random": lambda it: (*(state := it.get_state())[1].tolist(), state[2]),
+}
+SETTERS = "seed", "setstate", "set_state"
+
+# In a job's process: the state of each generator that lacks its client's seed.
+unseeded: dict[str, tuple[int, ...]] = {}
+
+
+def seeded_by(called: Iterable[object]) -> list[str]:
+    """The modules whose generators a client may have seeded by calls of these."""
+    addresses = {*map(id, called)}
+    spaces = {it: vars(sys.modules[it]) for it in GENERATORS if it in sys.modules}
+    return [k for k, v in spaces.items() if addresses & {id(v[it]) for it in SETTERS if it in v}]
+
+
+def digest(module: str) -> str:
+    return hashlib.sha256(repr(GENERATORS[module](sys.modules[module])).encode()).hexdigest()
+
+
+def forbid_draws(module: str) -> None:
+    """While the job has not seeded that generator itself, by whichever name a module has for that."""
+    state = partial(GENERATORS[module], sys.modules[module])
+    first = unseeded[module] = state()
+
+    def seed(usual: Callable[..., object], /, *args: object, **kwargs: object) -> None:
+        check_draws()
+        unseeded.pop(module, None)
+        usual(*args, **kwargs)
+        # A task may put back a state that it has saved.
+        if state() == first:
+            unseeded[module] = first
+
+    for name in SETTERS:
+        if usual := getattr(sys.modules[module], name, None):
+            _modules.replace(usual, partial(seed, usual))
+
+
+def check_draws() -> None:
+    for module, state in [*unseeded.items()]:
+        if GENERATORS[module](sys.modules[module]) != state:
+            _poison.fail(
+                f"the client's `{module}.seed` cannot travel, since every process would draw the "
+                "same numbers. Make that call in the task. If any numbers will do, say "
+                f"`__stays_behind__ = {[module]}`"
+            )
