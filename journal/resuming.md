@@ -16,12 +16,12 @@ The [load](../crates/bank/src/bank/resume/mod.rs) holds a share of the job and o
 None of the other options was built.
 
 **A wrong guess: that tasks might as well run as they come.** The answers were right, but no scope could close, so the results of the whole frontier piled up at the home. With 9.6 million tasks in 10,000 scopes that was 91 MB, and under `--frontier-mb 32`
-the job failed. Now the home keeps the job's [window](window.md) shut until the last page. That is one line, and no safety rests on it. The home then stays under 14 MB.
+the job failed. With no task [starting before the last page](#no-task-before-the-job-is-whole), the home stays under 14 MB.
 
 Two things cannot be kept back by a share:
 
 - **Seen keys** go to new owners, and a unique task could overtake them. So the home takes no further page until the owners have confirmed the last.
-- **The graph of waits** would finish a goal whose edges have yet to come. It sleeps until the first task. Only nodes and edges are recorded, and it then works out what is wanted and where the rings are, as for new ones.
+- **The graph of waits** would finish a goal whose edges have yet to come. It sleeps until the job is whole. Only nodes and edges are recorded, and it then works out what is wanted and where the rings are, as for new ones.
 
 The sums of [marks](marks.md) are taken as recorded, and never added up anew. So they check the whole way through suspend, place and resume.
 
@@ -31,6 +31,33 @@ Pages have numbers, and every reply says how many the home has. A load belongs t
 
 **A wrong guess: that any client with the same copy could go on with it.** Each puts the tables anew, so [one table became two](bugs/one-table-became-two.md). The load could have remembered each table's new id, but would then have to hold them all, and reconcile those inside others.
 Now another call waits until the owner has been silent for 10 s, cancels its job, and begins afresh. Without that wait, two `resume`s that a batch system starts together would cancel each other for ever.
+
+## No task before the job is whole
+
+At first the home only shut the job's [window](window.md), and we said that no safety rested on that. **That was wrong,** since a repeat begins anew. In 2 of 4 runs of the check's `nomads-calm`,
+with 16 journeys at once and 12 power losses, checkpoints that had returned were lost. In the case that we read in each, a killed `resume`'s job had taken them.
+
+A shut window leaks in two ways, and a story shows each. Its news travels in the lane for credit, and the tasks overtook it in that for work: 17 ran. And a bank ignores the news of a home that is out of reach: 3 ran.
+
+| option | |
+|---|---|
+| Never begin anew once a task has started | The job then lacks pages that only the dead call could send, since another's would name twins of its tables. |
+| Keep all tasks at the home until the job is whole | A copy from three banks might then fit in no cluster. |
+| Flag each task, and set it aside where it arrives | It needs no handshake, but every task is read from the disk and written once more, and their order is lost meanwhile. |
+| Wait until every bank has confirmed a pause | One bank that is down would stop every resume. |
+| **Deal tasks only to banks that have confirmed** | Chosen. It costs three small messages for each bank, and nothing waits for them. A page that comes before the confirmations stays at the home. |
+
+This [embargo](../crates/bank/src/bank/resume/embargo.rs) is replicated, and ends only with the home's word or its write-off. A bank must also not pass such a task on, since the next may know of no embargo. We found three ways in which it could:
+to a bank that asks for a type which no local worker has, at its own retirement, and as a goal of the graph. A job that is cut short keeps its embargo until it has closed, since a cancelled task can still be handed out.
+The simulator now fails any run in which a task starts before its client has finished the load.
+
+## Which copy may replace a suspended job
+
+A resume deletes the suspended job of that name, with its results. It did so for any copy of the same search, so a script that still named an old backup silently went back in time.
+
+**A wrong guess: that only the copy which ended the job may replace it.** A job that goes on in another cluster and comes back has another copy, and the manual promises that this works. A chain of ancestors in each copy would be exact, but is a new format, and grows.
+Every copy already has its job's age, which runs on through all resumes. So the home notes the age in the last cut, and refuses a copy that is younger. A backup that was resumed elsewhere, and has since run for longer than the suspended job, passes: neither is the other's past.
+A job that an earlier release has suspended has no such note, and takes any copy as before. To refuse would keep its own copy out too.
 
 ## Nothing in a page is trusted
 

@@ -536,6 +536,12 @@ pub enum Refusal {
     /// Its settings would change nothing any more.
     #[error("the job has ended")]
     HasEnded,
+    /// Resuming it would delete the results of a job that has come further.
+    #[error(
+        "this copy is older than the suspended job of that name: resume the job from the place that `status` names, \
+         or first delete the job"
+    )]
+    OlderCopy,
 }
 
 #[test]

@@ -151,6 +151,8 @@ impl Checker {
         task: TaskNo,
     ) {
         self.busy_for(job, Duration::ZERO);
+        let why = format_args!("resume: task {task} ran before job {job} was whole");
+        self.demand(!self.partial.contains(&job), why);
         let Job { verdict, optional, orphanings_before, .. } = &self.jobs[&job];
         let is_late =
             *verdict == Some(Verdict::Done) && !optional.contains(&task) && self.is_live(worker);

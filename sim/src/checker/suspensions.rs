@@ -65,9 +65,15 @@ impl Checker {
     pub fn resuming(&mut self, root: TaskNo, old: JobId, new: JobId) {
         if self.job_of(root) != Some(new) {
             self.report.resumed += 1;
+            self.partial.insert(new);
             self.inherit(old, new);
             self.inherit_bounds(old, new);
         }
         self.submitted(root, new);
+    }
+
+    /// The client is about to say that `job` has had all of its pages.
+    pub fn finishing_resume(&mut self, job: JobId) {
+        self.partial.remove(&job);
     }
 }

@@ -193,6 +193,9 @@ impl Identity {
             catch_up(&mut loader).await?;
         }
         loader.finish().ok()?;
+        if let Some(resumption::Progress::Loading { job, .. }) = loader.progress() {
+            self.shared.checker().finishing_resume(job);
+        }
         catch_up(&mut loader).await?;
         job
     }

@@ -108,6 +108,7 @@ impl Bank {
             ("settings of jobs", self.settings.remembered()),
             ("heavy jobs", self.heavy.jobs().len()),
             ("loads", self.loads.jobs().len()),
+            ("embargoes", self.loads.embargoes.jobs().count()),
             ("tables", self.catalog.len()),
             ("bytes of tables", self.catalog.bytes() as usize),
             ("shares", self.credit_held(|_, _| 0).len().abs_diff(reserved_ids)),

@@ -96,6 +96,8 @@ pub(super) enum Item {
     Forgotten(super::homes::deleted::Forgotten),
     /// About a job's [settings](super::settings).
     Settings(JobId, Box<super::settings::Message>),
+    /// About a job that is being resumed.
+    Embargo(super::resume::Embargo),
 }
 
 impl Item {
@@ -160,7 +162,7 @@ impl Item {
             }
             Item::Cost(..) | Item::Unfinished(_) => Vec::new(),
             Item::Settings(..) => Vec::new(),
-            Item::Cancel(_) | Item::Forget(_) | Item::Windows(_) => Vec::new(),
+            Item::Cancel(_) | Item::Forget(_) | Item::Windows(_) | Item::Embargo(_) => Vec::new(),
         }
     }
 

@@ -83,6 +83,7 @@ impl Bank {
             Item::Owners(job, owners) => self.parts.change(job, |it| it.goals.owners = owners),
             Item::ForgetGoals(job) => _ = self.forget_goals(job),
             Item::SeenKeys(message) => message.handle(self),
+            Item::Embargo(message) => message.handle(self, from),
             Item::Windows(news) => _ = self.windows.hear(from, news),
             Item::Cost(job, slot_us) => super::cost::send_home(self, job, slot_us),
             Item::Unfinished(changes) => self.unfinished.hear(from, &changes),

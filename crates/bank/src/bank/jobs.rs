@@ -101,6 +101,9 @@ pub(crate) struct Job {
     /// The other banks that know those, and must be told of its end.
     #[serde(default)]
     pub(super) informed: BTreeSet<BankId>,
+    /// The age that its last copy says it has.
+    #[serde(default)]
+    copied_at_age_ms: u64,
 }
 
 /// The parts of a job that may be too large for one message.
@@ -212,6 +215,7 @@ impl Job {
             // Its client has been told that it was suspended, and will not wait where it is resumed.
             patience_ms: _,
             informed: _,
+            copied_at_age_ms: _,
         } = self;
         let &FirstTask {
             ref type_name,
@@ -258,6 +262,17 @@ impl Job {
             self.phase,
             Phase::Ending(Verdict::Suspended { .. }) | Phase::Over(Verdict::Suspended { .. })
         )
+    }
+
+    /// Whether a `copy` may take the place of this job, which is suspended, and so delete its results.
+    ///
+    /// The copy that ended it may, and so may any that was made of that one's job in another cluster. Neither is younger.
+    pub(super) fn check_successor(&self, copy: &records::Job) -> Result<(), Refusal> {
+        match copy.first_task.call == self.origin() {
+            false => Err(Refusal::NameTaken),
+            true if copy.age_ms < self.copied_at_age_ms => Err(Refusal::OlderCopy),
+            true => Ok(()),
+        }
     }
 
     pub(super) fn resumed(&self) -> Option<Resumed> {
@@ -487,6 +502,10 @@ impl Jobs {
         }
     }
 
+    pub(super) fn note_copy(&mut self, id: JobId, age_ms: u64) {
+        self.by_id.entry(id).and_modify(|job| job.copied_at_age_ms = age_ms);
+    }
+
     pub(super) fn resumed_mut(&mut self, id: JobId) -> Option<&mut Option<Resumed>> {
         self.by_id.get_mut(&id).map(|job| &mut job.resumed)
     }
@@ -524,6 +543,7 @@ impl Jobs {
             patience_ms: None,
             settings,
             informed: BTreeSet::new(),
+            copied_at_age_ms: 0,
         };
         self.bytes += job.bytes();
         self.running += 1;

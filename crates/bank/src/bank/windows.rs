@@ -113,8 +113,7 @@ pub(super) fn review(bank: &mut Bank) {
     // These windows open only at half, since every bank must hear of each change.
     let limit = |job| if bank.windows.news.is_shut(job) { limit / 2 } else { limit };
     let news = WindowNews {
-        // No scope of a job closes while that is being resumed, so the results of all tasks that ran would pile up here.
-        shut: too_much(arrived, limit).chain(bank.loads.unfinished()).collect(),
+        shut: too_much(arrived, limit).collect(),
         full: bank.parts.full_jobs(&bank.rules),
         paused: Vec::new(),
         crowded: Vec::new(),
@@ -123,7 +122,8 @@ pub(super) fn review(bank: &mut Bank) {
     if bank.windows.hear(bank.id, news.clone()) {
         bank.broadcast(&Item::Windows(news));
     }
-    bank.windows.conclude(bank.id, bank.pauses.jobs().collect(), &bank.channels, &bank.directory);
+    let shut = bank.pauses.jobs().chain(bank.loads.embargoes.jobs()).collect();
+    bank.windows.conclude(bank.id, shut, &bank.channels, &bank.directory);
     bank.windows.news.paused = bank.suspensions.paused(bank.clock.now_ms());
     bank.windows.news.waiting_bytes = bank.queues.frontier_limit.map(|limit| {
         // Every worker is told of each change, so it changes only when their number doubles or halves.

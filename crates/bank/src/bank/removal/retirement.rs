@@ -190,12 +190,13 @@ impl Bank {
                     && self.job_that_cannot_move().is_none())
     }
 
-    /// A running job that has its graph here, its load, or seen keys. This bank stays until that has its verdict.
+    /// A running job that has its graph here, its load, an embargo, or seen keys. This bank stays for as long.
     pub(crate) fn job_that_cannot_move(&self) -> Option<JobId> {
         let graphs = self.parts.iter().filter(|(_, part)| part.graph.is_some());
         let lemmas =
             self.lemmas.disk_sizes().map(|(job, _)| job).filter(|&job| self.jobs.is_open(job));
-        let others = lemmas.chain(self.loads.jobs()).chain(self.parts.with_keys_at(self.id));
+        let resumed = self.loads.jobs().chain(self.loads.embargoes.jobs());
+        let others = lemmas.chain(resumed).chain(self.parts.with_keys_at(self.id));
         graphs.map(|(job, _)| job).chain(others).next()
     }
 

@@ -70,7 +70,7 @@ impl Load {
         require(page.section() >= self.section, "its pages are out of order")?;
         (self.pages, self.section) = (self.pages + 1, page.section());
         if let Page::Tasks(_) = page {
-            self.start(bank)?;
+            self.check_all_but_tasks()?;
         }
 
         let Load { scopes, graph, .. } = self;
@@ -108,7 +108,10 @@ impl Load {
     /// No more pages come.
     pub fn finish(&mut self, bank: &mut Bank, pages: u64) -> Result<(), Fault> {
         require(pages == self.pages, "the number of its pages is wrong")?;
-        self.start(bank)
+        self.check_all_but_tasks()?;
+        // Its goals could go to a bank that knows of no embargo, so the graph has slept until now.
+        bank.shared.wake(&mut bank.parts, self.job.account());
+        Ok(())
     }
 
     /// Gives back as many shares as `budget` allows, and then what is left of the load.
@@ -121,11 +124,8 @@ impl Load {
         None
     }
 
-    /// All but the tasks has come, so the job may run.
-    fn start(&self, bank: &mut Bank) -> Result<(), Fault> {
+    fn check_all_but_tasks(&self) -> Result<(), Fault> {
         require(self.scopes.is_whole(), "a scope is missing, or the goal that waits for one")?;
-        require(self.graph.is_whole(), "a scope that waits is not inside its owner")?;
-        bank.shared.wake(&mut bank.parts, self.job.account());
-        Ok(())
+        require(self.graph.is_whole(), "a scope that waits is not inside its owner")
     }
 }

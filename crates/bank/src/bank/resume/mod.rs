@@ -2,11 +2,11 @@
 //!
 //! A **load** is like a task that spawns for a long time and flushes as it goes. It holds a share of the job, and of each
 //! scope that it has opened, until it is told that no more comes. So nothing can close for lack of the tasks that are still
-//! to come. The job's [window](super::windows) is shut meanwhile, but it does no harm if a bank has not heard of that, and
-//! runs some. `journal/resuming.md` has the reasons.
+//! to come. No task starts meanwhile: the job is under an [embargo]. `journal/resuming.md` has the reasons.
 //!
 //! Any client may send pages, so nothing in them is trusted. One that is not sound fails its job.
 
+mod embargo;
 mod forest;
 mod graph;
 mod load;
@@ -31,6 +31,8 @@ use allback_protocol::suspension::records;
 use allback_protocol::tables::Likeness;
 use serde::{Deserialize, Serialize};
 
+use self::embargo::Embargoes;
+pub(super) use self::embargo::{Embargo, tend_embargoes};
 use self::load::Load;
 pub(super) use self::seen_keys::SeenKeys;
 use super::deferred::Budget;
@@ -42,6 +44,8 @@ pub(crate) struct Loads {
     by_job: BTreeMap<JobId, Box<Load>>,
     /// Those that take no more pages, and are giving back their shares.
     ending: BTreeSet<JobId>,
+    #[serde(default)]
+    pub embargoes: Embargoes,
 }
 
 /// What a job keeps of having been resumed, so that a repeat of that finds it.
@@ -173,8 +177,6 @@ fn advance(
         // A cancellation in that step could not find the load.
         if bank.cancelled.contains(&job) || progress_of(bank, job)? == Progress::Whole(job) {
             bank.loads.end(job);
-            // The other banks are idle until they hear that the window is open.
-            bank.channels.is_credit_urgent = true;
         }
     }
     progress_of(bank, job)
@@ -227,7 +229,7 @@ fn look(
         .is_some_and(|it| it.copy == *copy && (program.is_none() || it.program == *program));
     let replace = Ok(if job.verdict().is_some() { Progress::Absent } else { Progress::Waiting });
     match progress_of(bank, id) {
-        _ if is_same_search && job.is_suspended() => replace,
+        _ if job.is_suspended() => job.check_successor(record).and(replace),
         Ok(Progress::Ended(_)) => replace,
         Ok(progress @ Progress::Whole(_)) if is_same_copy => Ok(progress),
         Ok(progress) if is_same_copy && bank.loads.by_job[&id].call == *call => Ok(progress),
@@ -240,6 +242,11 @@ fn begin(
     bank: &mut Bank,
     Head { copy, job: record, call: owner, program, options }: Head,
 ) -> Result<Progress, Refusal> {
+    let named = bank.jobs.named(&record.name).and_then(|it| bank.jobs.get(it));
+    // The suspended job that a failed load was to replace is about to get its name back.
+    if let Some(suspended) = named.and_then(|it| bank.jobs.get(it.resumed()?.replaces?)) {
+        suspended.check_successor(&record)?;
+    }
     let records::Job { name, first_task, keeps_lemmas, parks, counters, .. } = record;
     let records::FirstTask { type_name, kind, payload, likeness, call } = first_task;
     if counters.keys().chain([&name, &type_name]).any(|name| name.len() > MAX_NAME_BYTES) {
@@ -262,11 +269,8 @@ fn begin(
         bank.delete(failed)?;
     }
     let replaces = bank.jobs.named(&name);
-    match replaces.and_then(|it| bank.jobs.get(it)) {
-        // It has only now got its name back.
-        Some(suspended) if suspended.origin() != call => return Err(Refusal::NameTaken),
-        Some(_) => {}
-        None => bank.names.add(bank.id, Name::Job(name.clone())),
+    if replaces.is_none() {
+        bank.names.add(bank.id, Name::Job(name.clone()));
     }
 
     let mut share = bank.ledger.open();

@@ -1,10 +1,10 @@
 //! Deals a resumed job's tasks out to the banks. One bank's disk might not hold what many have held.
 
-use allback_protocol::BankId;
 use allback_protocol::limits::shorten;
 use allback_protocol::message::Lane;
 use allback_protocol::suspension::records;
 use allback_protocol::task::Place;
+use allback_protocol::{BankId, JobId};
 
 use super::Fault;
 use super::maker::Maker;
@@ -22,7 +22,7 @@ pub(super) fn place(
     scopes: &ScopeLoad,
     records: Vec<records::Task>,
 ) -> Result<(), Fault> {
-    let takers = takers(bank);
+    let takers = takers(bank, maker.job());
     let row = (records.len() / takers.len()).clamp(1, LONGEST_ROW);
     for (nth, mut record) in records.into_iter().enumerate() {
         maker.check_task(&record)?;
@@ -49,11 +49,11 @@ pub(super) fn place(
 }
 
 /// One that has not taken what it was sent is left out. What waits for it is in memory, and what stays here can go to disk.
-fn takers(bank: &Bank) -> Vec<BankId> {
+fn takers(bank: &Bank, job: JobId) -> Vec<BankId> {
     let has_workers = bank.queues.has_workers();
     let others = bank.directory.routes().iter().filter(|route| {
         let id = route.info.id;
-        id != bank.id
+        bank.loads.embargoes.is_confirmed_by(id, job)
             && route.reachable
             && (route.open || !has_workers)
             && bank.removal(id).is_none()

@@ -30,6 +30,8 @@ struct Cluster {
     ran: Vec<String>,
     /// Nothing reaches this bank.
     cut_off: Option<usize>,
+    /// Only these carry anything.
+    lanes: Vec<Lane>,
 }
 
 fn apply(bank: &mut Bank, command: Command) {
@@ -68,7 +70,8 @@ impl Cluster {
             commit(&mut bank, Commit::default());
             bank
         };
-        Cluster { banks: ids().map(found).collect(), ran: Vec::new(), cut_off: None }
+        let banks = ids().map(found).collect();
+        Cluster { banks, ran: Vec::new(), cut_off: None, lanes: Lane::ALL.into() }
     }
 
     fn ask(&mut self, request: Request) -> Reply {
@@ -137,7 +140,7 @@ impl Cluster {
     fn send(&mut self, from: usize) -> bool {
         let mut is_busy = self.banks[from].is_behind();
         let receivers = (0..self.banks.len()).filter(|&to| to != from && Some(to) != self.cut_off);
-        for lane in Lane::ALL {
+        for &lane in &self.lanes {
             apply(&mut self.banks[from], Command::Seal(lane));
             for to in receivers.clone() {
                 let [sender, receiver] = self.banks.get_disjoint_mut([from, to]).unwrap();
@@ -611,4 +614,66 @@ fn only_its_own_load_can_give_a_job_a_program_until_it_is_whole() {
         assert_eq!(cluster.ask(request), Reply::Refused(Refusal::Resuming));
     }
     assert_eq!(cluster.ask(set(true)), Reply::Refused(Refusal::NotShipped));
+}
+
+#[test]
+fn no_task_starts_before_its_job_is_whole_though_its_home_is_out_of_reach() {
+    let mut cluster = Cluster::new(3);
+    let table = cluster.table();
+    let pages = copy(table);
+    let mut loader = cluster.load(head(&pages), &pages);
+    assert!(cluster.banks[1..].iter().any(|bank| bank.queues.len(&bank.parts) > 0));
+    for reachable in [false, true] {
+        for bank in &mut cluster.banks[1..] {
+            apply(bank, Command::Route { bank: BankId::FIRST, reachable, open: reachable });
+        }
+        cluster.settle();
+        assert_eq!(cluster.ran, [""; 0]);
+    }
+    loader.finish().unwrap();
+    cluster.drive(&mut loader);
+    cluster.expect_the_answer(cluster.banks[0].jobs.named("job").unwrap());
+    cluster.expect_nothing_left(table);
+}
+
+#[test]
+fn no_task_starts_before_its_job_is_whole_though_work_overtakes_credit() {
+    let mut cluster = Cluster::new(3);
+    let table = cluster.table();
+    let mut pages = copy(table);
+    pages.retain(|page| !matches!(page, Page::SeenKeys(_)));
+    cluster.lanes = vec![Lane::Work];
+    cluster.load(head(&pages), &pages);
+    assert_eq!(cluster.ran, [""; 0]);
+    cluster.lanes = Lane::ALL.into();
+    cluster.expect_nothing_left(table);
+}
+
+#[test]
+fn a_copy_from_before_a_suspension_does_not_replace_it_but_one_from_after_it_does() {
+    for has_failed_load in [false, true] {
+        let mut cluster = Cluster::new(1);
+        let table = cluster.table();
+        let of_age = |age_ms| {
+            let mut pages = copy(table);
+            let Page::Job(record) = &mut pages[0] else { panic!("the job comes first") };
+            record.age_ms = age_ms;
+            pages
+        };
+        let old = cluster.resume(&of_age(0));
+        cluster.banks[0].jobs.note_copy(old, 500);
+        cluster.banks[0].end_early(old, Verdict::Suspended { place: "there".into() });
+        cluster.settle();
+        if has_failed_load {
+            let progress = cluster.load(head(&of_age(500)), &of_age(500)[..2]).progress();
+            let Some(Progress::Loading { job, .. }) = progress else { panic!("{progress:?}") };
+            cluster.order(Order::Abandon(job));
+            cluster.settle();
+        }
+        let refusal = cluster.order(Order::Begin(head(&of_age(499)).into()));
+        assert_eq!(refusal, Reply::Refused(Refusal::OlderCopy));
+        let new = cluster.resume(&of_age(501));
+        assert!(!cluster.banks[0].jobs.contains(old));
+        cluster.expect_the_answer(new);
+    }
 }

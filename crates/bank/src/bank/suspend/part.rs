@@ -207,6 +207,9 @@ impl Part {
     }
 
     fn keep_page(&mut self, bank: &mut Bank, mut page: Page) {
+        if let Page::Job(record) = &page {
+            bank.jobs.note_copy(self.cut.job, record.age_ms);
+        }
         let mut named = BTreeMap::<BankId, (BTreeSet<_>, BTreeSet<_>)>::new();
         let home = |account: AccountId| bank.directory.successor(account.home());
         page.visit_tables(|table| _ = named.entry(home(table)).or_default().0.insert(table));
