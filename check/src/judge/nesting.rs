@@ -14,7 +14,7 @@ const SHALLOW: u32 = 64;
 pub fn judge(history: &History, report: &mut Report) {
     deep_tables_share_a_home(history, report);
     if history.is_within_model() {
-        clean_ups_are_given_up(history, report);
+        failing_clean_ups_are_reported(history, report);
     }
 }
 
@@ -48,7 +48,7 @@ fn deep_tables_share_a_home(history: &History, report: &mut Report) {
     }
 }
 
-fn clean_ups_are_given_up(history: &History, report: &mut Report) {
+fn failing_clean_ups_are_reported(history: &History, report: &mut Report) {
     let (mut errors, mut events) = (HashMap::<u64, Vec<Time>>::new(), Vec::new());
     for line in history.lines {
         match &line.entry {
@@ -68,10 +68,10 @@ fn clean_ups_are_given_up(history: &History, report: &mut Report) {
         if given_up.is_some() && errors.len() < FEWEST_ERRORS {
             report.broken(Promise::Service, at, format!("clean-up {seed} had too few tries"));
         } else if history.timeline.longest_healed(errors[0], at) > FREED_WITHIN {
-            report.broken(Promise::Service, at, format!("clean-up {seed} was not given up"));
+            report.broken(Promise::Service, at, format!("clean-up {seed} was not reported"));
         }
     }
     for (at, error) in events {
-        report.broken(Promise::Service, at, format!("a sound clean-up was given up: {error}"));
+        report.broken(Promise::Service, at, format!("a sound clean-up was reported: {error}"));
     }
 }

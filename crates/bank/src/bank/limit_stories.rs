@@ -8,7 +8,8 @@ use allback_protocol::commit::{
 use allback_protocol::credential::Credential;
 use allback_protocol::limits::*;
 use allback_protocol::message::{BankInfo, Lane, Profile};
-use allback_protocol::status::Verdict;
+use allback_protocol::standing::{Blame, FailedRun};
+use allback_protocol::status::{EventKind, Verdict};
 use allback_protocol::task::{Counter, Kind, Label, Members, Output, Place, Spawn};
 use allback_protocol::wait::Need;
 use allback_protocol::{BankId, JobId, TableId, TaskId, WorkerId, codec};
@@ -978,6 +979,31 @@ fn cleanups_that_fall_due_together_share_a_job_only_with_those_of_their_kind() {
     let before = story.bank.ledger.next_account();
     story.commit(Commit { dropped, ..Commit::default() });
     assert_eq!(story.bank.ledger.next_account().serial(), before.serial() + 2);
+}
+
+#[test]
+fn a_cleanup_outlasts_an_outage_of_hours_and_is_given_up_after_a_day() {
+    for (outage_hours, runs, reports) in [(20, 1, 1), (26, 0, 2)] {
+        let mut story = Story::new(Rules::default());
+        let [Reply::Table(table, _)] = story.ask([object()])[..] else { panic!() };
+        story.commit(Commit { dropped: vec![table], ..Commit::default() });
+        let (mut unix_ms, mut tries) = (0, 0);
+        story.apply(Command::Clock { unix_ms });
+        while unix_ms < outage_hours * 3_600_000 {
+            let err =
+                |task| FailedRun { task, blame: Blame::Task, error: "down".into(), ran_ms: 1 };
+            let erred = Vec::from_iter(story.held().into_iter().map(err));
+            tries += erred.len();
+            story.commit(Commit { erred, ..Commit::default() });
+            unix_ms += story.bank.wakes_in_ms().unwrap_or(3_600_000).max(1);
+            story.apply(Command::Clock { unix_ms });
+        }
+        assert!(tries < 100, "{tries} tries");
+        assert_eq!(story.finish_all(), runs);
+        let events = story.bank.events(0);
+        let failures = events.filter(|it| matches!(it.kind, EventKind::CleanupFailed { .. }));
+        assert_eq!(failures.count(), reports);
+    }
 }
 
 #[test]

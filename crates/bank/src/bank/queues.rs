@@ -169,9 +169,9 @@ impl Queues {
         by_kind.chain(self.large())
     }
 
-    /// How many tasks wait here, not counting the parked. More workers would not help those.
+    /// How many tasks wait here, not counting those that are parked or put off. More workers would not help those.
     pub fn len(&self, parts: &JobParts) -> usize {
-        self.waiting().chain(self.set_aside.pausing()).map(|tasks| tasks.len(parts)).sum()
+        self.waiting().chain(self.set_aside.pausing_briefly()).map(|tasks| tasks.len(parts)).sum()
     }
 
     /// How many tasks could be handed out now.

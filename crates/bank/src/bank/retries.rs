@@ -9,6 +9,7 @@ use allback_protocol::fleet::mix;
 use allback_protocol::limits::shorten;
 use allback_protocol::message::Lane;
 use allback_protocol::standing::{Blame, FailedRun};
+use allback_protocol::status::EventKind;
 use allback_protocol::task::Place;
 use allback_sched::retry::{Site, awaits_process_until};
 use allback_sched::tuning::RETRY_LOOKS;
@@ -23,6 +24,10 @@ use super::task_report::{Failure, TaskReport};
 
 /// A worker is sent so many tasks to try again beyond twice what it wants. What it holds cannot go to disk.
 const SPARE_ROOM: u32 = 256;
+/// The pauses of a clean-up that has had its tries double from the first of these to the second.
+const CLEANUP_PAUSES_MS: (u64, u64) = (2000, 3_600_000);
+/// So many of those last a day.
+const MOST_TIMES_PUT_OFF: u8 = 34;
 const NOT_NAMED_AGAIN: &str = "\n  It was not replaced, since its last runs did not get to a call of `on_failure`. \
     A task that a checkpoint names must make that call itself.";
 
@@ -162,6 +167,11 @@ impl Bank {
                     if history.replacement == Some(Replacement::Due) {
                         history.error += NOT_NAMED_AGAIN;
                     }
+                    // One that crashes would cost a worker at every try.
+                    let errs = history.is_cleanup && history.errors > history.crashes;
+                    if errs && history.times_put_off < MOST_TIMES_PUT_OFF {
+                        return self.put_off(task);
+                    }
                     return self.go_on(Next::End, task);
                 }
                 history.error = first_line(&history.error);
@@ -186,6 +196,21 @@ impl Bank {
         let until_ms = history.tries.next_at(failures, weighed, self.clock.now_ms());
         history.next = Some(Next::Try);
         self.queues.set_aside.pause(&mut self.parts, task, until_ms);
+    }
+
+    /// Keeps a clean-up that has had its tries. It has no job that could be retried, and only it knows of its object.
+    fn put_off(&mut self, mut task: Task) {
+        let history = task.history.get_or_insert_default();
+        if history.times_put_off == 0 {
+            let error = format!("{}; it is tried again for a day", history.error);
+            self.events.push(EventKind::CleanupFailed { error });
+        }
+        let pause_ms = (CLEANUP_PAUSES_MS.0 << history.times_put_off).min(CLEANUP_PAUSES_MS.1);
+        // At a round time, so that all wait in a few queues.
+        let until_ms = (self.clock.now_ms() + pause_ms).next_multiple_of(pause_ms / 8);
+        history.times_put_off += 1;
+        (history.error, history.next) = (first_line(&history.error), Some(Next::Try));
+        self.queues.set_aside.put_off(&mut self.parts, task, until_ms);
     }
 
     /// Sends a task to the best place for its next try.

@@ -18,6 +18,9 @@ pub(crate) struct SetAside {
     /// Those that the next worker to join is to run first, by when they stop waiting for one.
     #[serde(default)]
     awaiting: BTreeMap<u64, ReadyQueue>,
+    /// Clean-ups that have had their tries, by when they get another.
+    #[serde(default)]
+    put_off: BTreeMap<u64, ReadyQueue>,
     #[serde(default)]
     parked: BTreeMap<JobId, ReadyQueue>,
 }
@@ -28,6 +31,10 @@ impl SetAside {
     }
 
     pub(super) fn pausing(&self) -> impl Iterator<Item = ReadyQueue> {
+        self.pausing_briefly().chain(self.put_off.values().copied())
+    }
+
+    pub(super) fn pausing_briefly(&self) -> impl Iterator<Item = ReadyQueue> {
         self.pausing.values().chain(self.awaiting.values()).copied()
     }
 
@@ -56,6 +63,10 @@ impl SetAside {
         self.pausing.entry(until_ms).or_insert_with(|| ReadyQueue::new(parts)).push(parts, task);
     }
 
+    pub(super) fn put_off(&mut self, parts: &mut JobParts, task: Task, until_ms: u64) {
+        self.put_off.entry(until_ms).or_insert_with(|| ReadyQueue::new(parts)).push(parts, task);
+    }
+
     pub(super) fn await_process(&mut self, parts: &mut JobParts, task: Task, until_ms: u64) {
         self.awaiting.entry(until_ms).or_insert_with(|| ReadyQueue::new(parts)).push(parts, task);
     }
@@ -78,11 +89,12 @@ impl SetAside {
 
     /// When the next pause ends.
     pub(super) fn due_at(&self) -> Option<u64> {
-        self.pausing.keys().take(1).chain(self.awaiting.keys().take(1)).min().copied()
+        let all = [&self.pausing, &self.awaiting, &self.put_off].into_iter();
+        all.filter_map(|it| it.keys().next()).min().copied()
     }
 
     pub(super) fn take_due(&mut self, now_ms: u64) -> impl Iterator<Item = ReadyQueue> {
-        let both = [&mut self.pausing, &mut self.awaiting].into_iter();
-        both.flat_map(move |it| it.extract_if(..=now_ms, |_, _| true)).map(|(_, tasks)| tasks)
+        let all = [&mut self.pausing, &mut self.awaiting, &mut self.put_off].into_iter();
+        all.flat_map(move |it| it.extract_if(..=now_ms, |_, _| true)).map(|(_, tasks)| tasks)
     }
 }

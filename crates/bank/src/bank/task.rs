@@ -109,6 +109,9 @@ pub(crate) struct History {
     pub is_cleanup: bool,
     /// Whether such a one has been given a job of its own.
     pub is_set_apart: bool,
+    /// How often such a one has been put off instead of given up.
+    #[serde(default)]
+    pub times_put_off: u8,
     /// What it needs of a worker, but for being a suspect. Few need anything, so its slots are kept here too.
     #[serde(default)]
     pub needs: Needs,
@@ -306,6 +309,7 @@ impl History {
             // A clean-up is in no job that could be suspended.
             is_cleanup: _,
             is_set_apart: _,
+            times_put_off: _,
             began_with_slots: _,
             took_a_vacancy: _,
         } = self;

@@ -387,13 +387,14 @@ fn an_object_is_cleaned_up_after_a_failed_run_and_after_its_job_is_deleted() {
 }
 
 #[test]
-fn a_cleanup_survives_its_worker_and_leader_and_a_failing_one_is_reported() {
+fn a_cleanup_survives_its_worker_and_leader_and_a_failing_one_is_reported_and_tried_again() {
     let turn = Turn::take();
     let (up, gate) = (Up::with_test_tasks(&turn, TWO_BANKS), Gate::new(&turn, "gate"));
     let (client, path) = (up.client(), turn.path("object"));
     fs::write(&path, "").unwrap();
     let good = client.put_object("good", &Link::Remove(path.clone(), gate.clone())).unwrap();
-    let reads = Do::All(vec![Do::Read(client.put(pattern(9)).unwrap()), Do::Fail]);
+    let (read, mended) = (Do::Read(client.put(pattern(9)).unwrap()), turn.path("mended"));
+    let reads = Do::All(vec![read, Do::FailUnless(mended.clone())]);
     let bad = client.put_object("bad", &reads).unwrap();
     drop((reads, client.put_with("", &[good, bad]).unwrap()));
 
@@ -407,6 +408,8 @@ fn a_cleanup_survives_its_worker_and_leader_and_a_failing_one_is_reported() {
             matches!(event.unwrap().kind, EventKind::CleanupFailed { error } if error.contains("the lemma is false"))
         })
     });
+    assert!(total(&client, |bank| bank.tables_live) > 0, "the clean-up was dropped");
+    fs::write(mended, "").unwrap();
     up.expect_no_tables(&client);
 }
 

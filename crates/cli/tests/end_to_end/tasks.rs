@@ -142,6 +142,8 @@ pub enum Do {
     Fail,
     /// Fails unless the file exists, and makes it.
     FailOnce(PathBuf),
+    /// Fails as `Fail` does, unless the file exists.
+    FailUnless(PathBuf),
     Panic,
     /// Ends its worker's process, unless the file exists.
     CrashUnless(PathBuf),
@@ -224,7 +226,8 @@ impl Task for Do {
                 fs::write(path, "")?;
                 Err("bad luck")?;
             }
-            Do::FailOnce(_) => {}
+            Do::FailUnless(path) if !path.exists() => Do::Fail.run(cx)?,
+            Do::FailOnce(_) | Do::FailUnless(_) => {}
             Do::CrashUnless(path) if !path.exists() => signal(std::process::id(), libc::SIGKILL),
             Do::CrashUnless(_) => {}
             Do::Panic => panic!("the prover is confused"),
