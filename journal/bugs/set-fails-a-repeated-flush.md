@@ -19,7 +19,9 @@ A run that uses a name on both sides of a checkpoint tells the bank, which then 
 | Run children that differ | Helpers that only look different would count twice. |
 
 **What is left.** Children that mean the same but [are not equal](../../docs/checkpoints.md#equal-children) get the error, such as a list of a set's members. Nothing tells those from `(2, 1)`.
-A name that an earlier release has spent has no digest of this kind, and its children are dropped unchecked, as in 6b514bc1.
+A name that is known to be spent, but has no digest of this kind, takes no children: the flush errs, also after a suspension. That fails a sound repeat across that one upgrade, but aloud.
+Release 6b514bc1 kept only the names, and not whether a checkpoint had followed. Under such a name, a program that flushes further children after its checkpoint gives the bank the very same state and request as a sound task that never took one and is run again.
+An error would fail every task that had flushed before the `stop`. So there the rule of that release holds: never use a name twice.
 
 **Cost.** One more commit for each flush of a rerun. Each child that is flushed or sent ahead is read once more. 16 more bytes for each name, and 48 for each table on a worker. A new version of the protocol.
 

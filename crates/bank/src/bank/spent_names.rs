@@ -20,7 +20,8 @@ pub(crate) struct SpentNames {
     run: Option<Run>,
     /// What a checkpoint of that run would spend. Another run may take one before it gets to these.
     of_run: BTreeMap<u64, u64>,
-    /// The other half of each digest. A name without one is from a release whose digests say nothing to this one.
+    /// The other half of each digest. A name without one is from a release whose digests say nothing to this one,
+    /// so no children pass for a repeat under it.
     #[serde(default)]
     by_content: BTreeMap<u64, u64>,
 }
@@ -28,9 +29,10 @@ pub(crate) struct SpentNames {
 impl SpentNames {
     /// Whether a flush of these children under `name` would lose none.
     pub fn allows(&self, name: u64, digest: ChildrenDigest) -> bool {
-        let spent = self.spent.get(&name).zip(self.by_content.get(&name));
-        digest == ChildrenDigest::default()
-            || spent.is_none_or(|it| *it.0 == digest.by_id || *it.1 == digest.by_content)
+        let Some(&by_id) = self.spent.get(&name) else { return true };
+        let is_repeat =
+            |&by_content: &u64| by_id == digest.by_id || by_content == digest.by_content;
+        digest == ChildrenDigest::default() || self.by_content.get(&name).is_some_and(is_repeat)
     }
 
     /// A run has shown that these are further children, even if they equal the first. Says whether that is news.
@@ -70,8 +72,10 @@ impl SpentNames {
 
     /// The spent names with their digests: by id, and by content.
     pub fn record(&self) -> (Vec<(u64, u64)>, Vec<u64>) {
-        let whole = |(&name, &by_id)| Some(((name, by_id), *self.by_content.get(&name)?));
-        self.spent.iter().filter_map(whole).unzip()
+        let whole = |(&name, &by_id)| {
+            self.by_content.get(&name).map_or(((name, 0), 0), |&it| ((name, by_id), it))
+        };
+        self.spent.iter().map(whole).unzip()
     }
 
     pub fn from_record(
@@ -102,7 +106,10 @@ fn a_name_is_spent_only_by_a_checkpoint_of_a_run_that_has_passed_it() {
 }
 
 #[test]
-fn a_digest_of_an_earlier_release_fails_no_repeat() {
+fn no_children_are_dropped_under_a_name_whose_digest_is_unknown_even_after_a_suspension() {
     let names = SpentNames::from_record((vec![(1, 10)], Vec::new())).unwrap();
-    assert!(names.allows(1, ChildrenDigest { by_id: 11, by_content: 11 }));
+    for names in [SpentNames::from_record(names.record()).unwrap(), names] {
+        let of = |it| ChildrenDigest { by_id: it, by_content: it };
+        assert_eq!([10, 11, 0].map(|it| names.allows(1, of(it))), [false, false, true]);
+    }
 }
