@@ -169,7 +169,11 @@ impl fmt::Display for Explanation {
                 write!(f, "the home of account {account} did not answer")
             }
             None if self.holdings.is_empty() => {
-                write!(f, "nothing holds account {account}: it has closed, or never opened")
+                write!(
+                    f,
+                    "nothing holds account {account}: this cluster has no such account now\n  \
+                     A table that came with a resumed job may be live all the same, under another account."
+                )
             }
             None => write!(f, "account {account} is open"),
         }?;
