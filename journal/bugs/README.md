@@ -515,3 +515,5 @@ Each says what happened, what found it, and what fixed it.
 - [`ready` counts a worker that has just died](ready-counts-a-dead-worker.md).
 - [A client of the outside check did not finish](client-did-not-finish.md).
 - [A leftover replica revokes credentials in a restored cluster](leftover-revoked-in-a-restored-cluster.md).
+- [A short outage had a clean-up given up](outage-dropped-a-clean-up.md).
+- [A repair drew broken disks for ever](repair-drew-broken-disks.md).

@@ -19,10 +19,4 @@ At first `drain --wait` had copies read only once the samples had come. That too
 **Cost.** A worker without a successor waits until the disks that stay have read their copies of its tables, which on a slow one can outlast `--drain-timeout`. A new leader has them read again.
 Damage that comes after that read, or to the other two of three copies, is left to the samples and the scrub.
 
-**Still open.** A model that tested this fix found that `drain --wait` [asks for no proof](../../known/operator/drain_of_down_workers_needs_no_proof.py) for the disks of workers that were down already. It cannot tell those from disks that went long ago,
-so we had left them out lest every drain read most of the catalog. To call `note_going` for them too is untried.
-
-**The fix made a new bug,** which the same model found. With 50,000 small tables and no successor, [a leaver exits with 1](../../known/tables/proofs_of_many_tables_never_settle.py) after 30 s, where it took 9 to 15 s before.
-Probably each answer that is late or dropped has its copy read again, since home repeats its question after 900 ms, and each answer is a message of its own. Answers in lists and a bound on open questions are untried. The fix stays, since this loses nothing.
-
-**Tests.** `no_worker_leaves_on_the_strength_of_copies_that_are_damaged_where_nobody_has_read` and `an_operator_hears_that_disks_are_needed_for_one_copy_that_is_damaged_at_its_end`.
+A model that tested this fix found two more bugs: `drain --wait` asked for no proof for workers that were down already, and the reads never settled for 50,000 small tables. [One judge](../one-judge.md) has both.

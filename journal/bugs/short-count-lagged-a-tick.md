@@ -24,4 +24,20 @@
 
 **Test.** `a_bank_counts_a_table_as_short_until_the_others_can_know_of_a_lost_disk`.
 
-**Cost.** While a bank is down, the others can count one each that is not short. A feed that takes over 2 s to be read, on a link that answers, is still not waited for.
+**Cost.** While a bank is down, the others can count one each that is not short.
+
+## News that takes over 2 s
+
+No timer covers a bank that answers and has yet to read the news. So each bank also says which workers' disks it counts on, and the client compares that with what those workers' banks say. A bank that is behind, and has tables, shows at least one as short.
+Whole lists would grow with the banks times the workers, and a hash would take each new worker for a loss. The newest worker and a count tell the two apart. The test is in `protocol/src/known_disks.rs`.
+
+## A disk that comes back old
+
+**How it showed.** A worker was killed, and started on an old copy of its folder between two sweeps. For seconds `status` counted none of the 20 tables that it lacked.
+
+**Cause.** The count relied on a disk's id, and a lost copy counted only at the next sweep. **A wrong guess** was that the comparison above would cover this: it needs only one bank.
+
+**Fix.** The count relies on a worker, so a restart makes its tables short until a sweep has told the new worker what it should have. A sweep's count may lower the figure only after 1 s, in which disks object, and each objection counts at once.
+An answer to each such list would need no timer, but would double those messages. So a worker that takes over 1 s to object still leaves a zero until it does. `drain --wait` and exit code 0 do not go by this count.
+
+**Test.** `tables_count_as_short_from_the_return_of_an_old_disk_until_its_copies_are_made_anew`.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use allback_protocol::tables::DiskId;
+use allback_protocol::WorkerId;
 
 use crate::disk_list::DiskList;
 
@@ -12,8 +12,8 @@ use crate::disk_list::DiskList;
 pub(crate) struct Census {
     /// How many tables were short.
     pub short: u64,
-    /// How many of the others have a copy on each disk.
-    relying: BTreeMap<DiskId, u64>,
+    /// How many of the others have a copy with each worker. Its disk may come back with another, and without those.
+    relying: BTreeMap<WorkerId, u64>,
     /// How many removed banks' tables were there when the sweep began. It may have missed those of later ones.
     pub banks_inherited: usize,
 }
@@ -24,14 +24,14 @@ impl Census {
         Census { short: tables, ..Census::default() }
     }
 
-    /// Notes that one more table counts on `disk`.
-    pub fn rely_on(&mut self, disk: DiskId) {
-        *self.relying.entry(disk).or_default() += 1;
+    /// Notes that one more table counts on the disk of `worker`.
+    pub fn rely_on(&mut self, worker: WorkerId) {
+        *self.relying.entry(worker).or_default() += 1;
     }
 
     /// Those that were short, and those that have lost a copy since.
     pub fn at_most(&self, disk_list: &DiskList) -> u64 {
-        let gone = self.relying.iter().filter(|(disk, _)| !disk_list.stays(**disk));
+        let gone = self.relying.iter().filter(|(worker, _)| !disk_list.keeps_its_disk(**worker));
         self.short + gone.map(|(_, tables)| tables).sum::<u64>()
     }
 }

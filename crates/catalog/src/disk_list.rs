@@ -119,6 +119,12 @@ impl DiskList {
         self.by_disk(disk).is_some_and(|&(worker, _)| self.worker_stays(worker))
     }
 
+    /// Whether the disk of `worker` stays, and has come to no other.
+    pub fn keeps_its_disk(&self, worker: WorkerId) -> bool {
+        let owner = self.by_worker(worker).and_then(|(_, disk)| self.by_disk(disk.id));
+        owner.is_some_and(|it| it.0 == worker) && self.worker_stays(worker)
+    }
+
     /// Those of `disks` that stay.
     pub fn staying_among(&self, disks: &[DiskId]) -> Vec<&Disk> {
         let live = disks.iter().filter_map(|&disk| self.by_disk(disk));
@@ -215,9 +221,12 @@ impl DiskList {
         suits: impl Fn(&Disk) -> bool,
     ) -> Option<&DiskOwner> {
         let sound = self.draw_any(near, rng, |disk| !self.is_shunned(disk.id) && suits(disk));
-        sound
-            .or_else(|| self.draw_any(near, rng, |disk| !self.is_away(disk.id) && suits(disk)))
-            .or_else(|| self.draw_any(near, rng, suits))
+        sound.or_else(|| {
+            // A repair that fails has its source shunned too. If the near disks are broken, they would be drawn for ever.
+            let any = rng.choice(self.banks.keys().copied())?;
+            self.draw_any(any, rng, |disk| !self.is_away(disk.id) && suits(disk))
+                .or_else(|| self.draw_any(any, rng, suits))
+        })
     }
 
     fn worker_stays(&self, worker: WorkerId) -> bool {
@@ -269,4 +278,16 @@ fn a_disk_that_has_left_a_bank_that_is_away_is_found_at_its_new_one() {
     list.set_away([BankId(2)].into());
     assert_eq!(list.by_disk(id).unwrap().0.bank, BankId(0));
     assert!(!list.is_away(id));
+}
+
+#[test]
+fn the_disks_of_other_banks_are_drawn_too_once_all_are_shunned() {
+    let (mut list, mut rng) = (DiskList::default(), Rng::with_seed(0));
+    for bank in [BankId(0), BankId(1)] {
+        let id = DiskId(bank.0.into());
+        let disk = Disk { id, address: bank.to_string(), domain: "zone".into() };
+        list.replace(bank, vec![(WorkerId { bank, serial: 0 }, disk)]);
+        list.shun(id, Time::ZERO);
+    }
+    assert!((0..40).any(|_| list.draw(BankId(0), &mut rng, |_| true).unwrap().0.bank == BankId(1)));
 }

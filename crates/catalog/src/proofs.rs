@@ -4,7 +4,7 @@
 //! A copy is **proven** once all of it has been written or read since the other disk's leaving was first heard of.
 //! A hand-over proves the copies that it makes, so usually none has to be read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use allback_protocol::link::Time;
 use allback_protocol::tables::DiskId;
@@ -13,9 +13,9 @@ use allback_protocol::{TableId, WorkerId};
 #[derive(Default)]
 pub(crate) struct Proofs {
     going: BTreeMap<DiskId, Going>,
-    tables: BTreeMap<TableId, Proof>,
-    /// The questions that leave at the next timeout.
-    wanted: BTreeMap<WorkerId, Vec<TableId>>,
+    /// When each copy was last proven. By worker and not by disk, since anything may happen to a disk between two workers.
+    sound: BTreeMap<TableId, Vec<(WorkerId, Time)>>,
+    readers: BTreeMap<WorkerId, Reader>,
     now: Time,
 }
 
@@ -25,14 +25,22 @@ struct Going {
     asked: Time,
 }
 
+/// The copies that one worker is to read. It is asked for only a few at a time. If it were asked again for all that
+/// it has not answered, the repeats would pile up behind its answers faster than those arrive.
 #[derive(Default)]
-struct Proof {
-    asked: Option<Time>,
-    /// By worker and not by disk, since anything may happen to a disk between two workers.
-    sound: Vec<(WorkerId, Time)>,
+struct Reader {
+    /// It has not been asked for these yet.
+    queue: VecDeque<TableId>,
+    asked: BTreeSet<TableId>,
+    /// Those of both that are still wanted.
+    wanted: BTreeSet<TableId>,
+    /// When it last answered, or began to owe an answer.
+    heard: Time,
 }
 
-const REPEAT: Time = Time::from_millis(900);
+const MOST_ASKED: usize = 1024;
+/// After so long without an answer, the questions are taken for lost.
+const SILENCE: Time = Time::from_millis(900);
 /// Workers and operators ask at least once a second. Whoever asks after this long begins anew.
 const MEMORY: Time = Time::from_secs(10);
 
@@ -50,7 +58,13 @@ impl Proofs {
         if self.going.is_empty() {
             return false;
         }
-        let sound = &mut self.tables.entry(table).or_default().sound;
+        if let Some(reader) = self.readers.get_mut(&worker) {
+            reader.wanted.remove(&table);
+            if reader.asked.remove(&table) {
+                reader.heard = self.now;
+            }
+        }
+        let sound = self.sound.entry(table).or_default();
         sound.retain(|&(other, _)| other != worker);
         sound.push((worker, self.now));
         true
@@ -67,12 +81,12 @@ impl Proofs {
         copies: usize,
         since: Time,
     ) -> bool {
-        let (proof, all) = (self.tables.entry(table).or_default(), keepers.len());
-        keepers.retain(|&it| !proof.sound.iter().any(|&(worker, at)| worker == it && at >= since));
+        let (sound, all) = (self.sound.get(&table).into_iter().flatten(), keepers.len());
+        keepers.retain(|&it| !sound.clone().any(|&(worker, at)| worker == it && at >= since));
         let suffice = keepers.is_empty() || all >= copies && keepers.len() < all;
-        if !suffice && proof.asked.is_none_or(|at| at < since || self.now >= at + REPEAT) {
-            proof.asked = Some(self.now);
-            keepers.into_iter().for_each(|it| self.wanted.entry(it).or_default().push(table));
+        for worker in keepers.into_iter().filter(|_| !suffice) {
+            let reader = self.readers.entry(worker).or_default();
+            reader.queue.extend(reader.wanted.insert(table).then_some(table));
         }
         suffice
     }
@@ -82,16 +96,57 @@ impl Proofs {
         self.now = now;
         self.going.retain(|_, going| now < going.asked + MEMORY);
         if self.going.is_empty() {
-            self.tables.clear();
+            self.sound.clear();
+            self.readers.clear();
         }
     }
 
-    /// The copies that each worker is to read.
+    /// The copies that each worker is now asked to read.
     pub fn take_wanted(&mut self) -> BTreeMap<WorkerId, Vec<TableId>> {
-        std::mem::take(&mut self.wanted)
+        let questions = self.readers.iter_mut().map(|(&worker, it)| (worker, it.ask(self.now)));
+        let questions = questions.collect();
+        self.readers.retain(|_, reader| !reader.wanted.is_empty());
+        questions
     }
 
     pub fn forget(&mut self, table: TableId) {
-        self.tables.remove(&table);
+        self.sound.remove(&table);
     }
+}
+
+impl Reader {
+    fn ask(&mut self, now: Time) -> Vec<TableId> {
+        if self.asked.is_empty() || now >= self.heard + SILENCE {
+            // Those that are still needed come again, behind the others.
+            std::mem::take(&mut self.asked).iter().for_each(|it| _ = self.wanted.remove(it));
+            self.heard = now;
+        }
+        let mut tables = Vec::new();
+        while self.asked.len() < MOST_ASKED
+            && let Some(table) = self.queue.pop_front()
+        {
+            let is_new = self.wanted.contains(&table) && self.asked.insert(table);
+            tables.extend(is_new.then_some(table));
+        }
+        tables
+    }
+}
+
+#[test]
+fn a_worker_whose_answers_take_long_is_asked_for_each_copy_once() {
+    let bank = allback_protocol::BankId::FIRST;
+    let (worker, tables) = (WorkerId { bank, serial: 0 }, (0..5000).map(|n| TableId::new(bank, n)));
+    let (mut proofs, mut answers, mut reads) = (Proofs::default(), VecDeque::new(), 0);
+    for tick in 0..200 {
+        let since = proofs.note_going(DiskId(0), Time::from_millis(50 * tick));
+        let unproven = tables.clone().filter(|&it| !proofs.suffice(it, vec![worker], 3, since));
+        if unproven.count() == 0 {
+            return assert_eq!(reads, 5000);
+        }
+        let asked = proofs.take_wanted().remove(&worker).unwrap_or_default();
+        reads += asked.len();
+        answers.extend(asked);
+        answers.drain(..answers.len().min(50)).for_each(|it| _ = proofs.note_sound(it, worker));
+    }
+    panic!("after {reads} reads, some copies are not proven");
 }

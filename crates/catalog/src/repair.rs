@@ -288,6 +288,11 @@ impl Repairs {
         }
     }
 
+    /// Whether a copy of `table` is being made, and has not failed.
+    pub fn is_under_way(&self, table: TableId) -> bool {
+        self.orders.range(orders_of(table)).any(|(_, order)| !order.has_failed)
+    }
+
     pub fn remembered(&self) -> usize {
         self.absences.len() + self.queue.len() + self.orders.len()
     }

@@ -27,8 +27,16 @@ struct Sampled {
     heard: Option<Time>,
 }
 
+/// How recent a sample must be.
+#[derive(Clone, Copy)]
+pub(crate) enum Recency {
+    /// It was asked for no sooner than this, when a leaving worker's round began.
+    Since(Time),
+    /// Its answer has just come. An operator's question has no rounds, and is repeated.
+    Lately,
+}
+
 const REPEAT: Time = Time::from_millis(500);
-/// An operator's question has no rounds. It is repeated, and goes by the answers that have come this lately.
 const LATELY: Time = Time::from_secs(2);
 /// An answer that has taken longer says too little of the present.
 const SLOWEST: Time = Time::from_secs(30);
@@ -38,23 +46,26 @@ impl Samples {
         Samples { asker, workers: BTreeMap::new(), wanted: BTreeMap::new(), has_news: false }
     }
 
-    /// Whether the disk of `worker` has worked `since` then. If that is not known, it is asked to read `table`.
-    pub fn has_worked(&mut self, worker: WorkerId, table: TableId, since: Time, now: Time) -> bool {
-        let Sampled { asked, answered, .. } = *self.workers.entry(worker).or_default();
-        let has_worked = answered >= Some(since);
-        if !has_worked && asked.is_none_or(|asked| asked < since || now >= asked + REPEAT) {
+    /// Whether the disk of `worker` has worked recently enough. If need be, it is asked to read `table`.
+    pub fn has_worked(
+        &mut self,
+        worker: WorkerId,
+        table: TableId,
+        when: Recency,
+        now: Time,
+    ) -> bool {
+        let Sampled { asked, answered, heard } = *self.workers.entry(worker).or_default();
+        let is_due = asked.is_none_or(|asked| now >= asked + REPEAT);
+        let (has_worked, must_ask) = match when {
+            Recency::Since(since) if answered >= Some(since) => (true, false),
+            Recency::Since(since) => (false, is_due || asked < Some(since)),
+            // It is asked again even if it has, or two slow disks might never both have.
+            Recency::Lately => (heard.is_some_and(|heard| now <= heard + LATELY), is_due),
+        };
+        if must_ask {
             self.wanted.insert(worker, table);
         }
         has_worked
-    }
-
-    /// Whether `worker` has answered lately. It is asked again even so, or two slow disks might never both have.
-    pub fn has_worked_lately(&mut self, worker: WorkerId, table: TableId, now: Time) -> bool {
-        let Sampled { asked, heard, .. } = *self.workers.entry(worker).or_default();
-        if asked.is_none_or(|asked| now >= asked + REPEAT) {
-            self.wanted.insert(worker, table);
-        }
-        heard.is_some_and(|heard| now <= heard + LATELY)
     }
 
     pub fn handle_answer(&mut self, from: WorkerId, sample: Sample, now: Time) {

@@ -22,6 +22,8 @@ struct Bank {
     now: Time,
     /// The workers that read no samples.
     hung: Vec<u64>,
+    /// Whether any worker reads a copy whole.
+    reads_copies: bool,
 }
 
 /// Worker `n` has disk `n`, and is at bank `n / 1000`.
@@ -36,7 +38,8 @@ fn table(serial: u64) -> TableId {
 impl Bank {
     fn new() -> Bank {
         let placer = Placer::new(HOME, 3, 1, Time::ZERO);
-        Bank { catalog: Catalog::default(), placer, now: Time::ZERO, hung: Vec::new() }
+        let catalog = Catalog::default();
+        Bank { catalog, placer, now: Time::ZERO, hung: Vec::new(), reads_copies: true }
     }
 
     fn disk_list(&mut self, workers: impl IntoIterator<Item = u64>, domain: fn(u64) -> u64) {
@@ -95,7 +98,7 @@ impl Bank {
                     );
                     self.tick(actions);
                 }
-                Action::Send(to, FromCatalog::Verify(tables)) => {
+                Action::Send(to, FromCatalog::Verify(tables)) if self.reads_copies => {
                     for answer in tables.into_iter().map(ToCatalog::Verified) {
                         self.placer.handle_message(to, answer, &self.catalog, self.now);
                     }
@@ -1098,4 +1101,44 @@ fn a_successor_that_is_ahead_on_a_crowded_link_gets_one_further_copy_at_a_time()
     first.iter().filter(|it| it.2 == 3).for_each(|&(table, _, to)| bank.report_copy(table, to));
     let further = Vec::from_iter(&bank.orders(3000) - &first);
     assert_eq!(further.iter().filter(|it| it.2 == 3).count(), 1);
+}
+
+#[test]
+fn tables_count_as_short_from_the_return_of_an_old_disk_until_its_copies_are_made_anew() {
+    let mut bank = Bank::new();
+    bank.save(table(0), 1000, [0, 1, 2]);
+    bank.disk_list(0..3, |n| n);
+    bank.wait(Time::from_secs(6));
+    assert_eq!(bank.placer.short_of_copies(&bank.catalog), 0);
+    let disk = |n: u64| Disk { id: DiskId(n), address: format!("m{n}:1"), domain: n.to_string() };
+    bank.placer.handle_disk_list(HOME, [0, 1, 5].map(|n| (worker(n), disk(n % 3))).into());
+    let is_expected = |action: &Action| matches!(action, Action::Send(_, FromCatalog::Expect(_)));
+    while !bank.wait(Time::from_millis(50)).iter().any(is_expected) {
+        assert_eq!(bank.placer.short_of_copies(&bank.catalog), 1, "it has not been asked");
+    }
+    assert_eq!(bank.placer.short_of_copies(&bank.catalog), 1, "it has not answered");
+    for action in bank.tell(5, ToCatalog::Lost(DiskId(2), vec![table(0)])) {
+        if let Action::Propose(change) = action {
+            bank.catalog.apply(change);
+        }
+    }
+    bank.wait(Time::from_secs(2));
+    assert_eq!(bank.placer.short_of_copies(&bank.catalog), 1, "it lacks its copy");
+    bank.report_copy(table(0), 2);
+    bank.wait(Time::from_secs(5));
+    assert_eq!(bank.placer.short_of_copies(&bank.catalog), 0);
+}
+
+#[test]
+fn no_disk_goes_on_the_strength_of_unread_copies_though_the_operator_cannot_name_it() {
+    let mut bank = Bank::with_a_table();
+    bank.disk_list(2..3, |n| n);
+    bank.reads_copies = false;
+    let ask = |bank: &mut Bank| {
+        bank.wait(Time::from_secs(1));
+        bank.placer.reliance(&bank.catalog, &BTreeSet::new(), bank.now).map(|it| it.short)
+    };
+    assert_eq!([(); 6].map(|()| ask(&mut bank)), [None; 6]);
+    bank.reads_copies = true;
+    assert_eq!([(); 3].map(|()| ask(&mut bank))[2], Some(0));
 }

@@ -10,6 +10,7 @@ use crate::feed::{Changes, News, Version};
 use crate::fleet::{Addressee, Deal, Inbox};
 use crate::goal::{GoalKey, Lemma};
 use crate::kind::{Kind, TaskTypes};
+use crate::known_disks::KnownDisks;
 use crate::limits::{MAX_LABEL_BYTES, MAX_STRAYS, MAX_TAKEN};
 use crate::link::Address;
 pub use crate::membership::BankInfo;
@@ -587,7 +588,7 @@ pub enum Answer {
     /// What is known of removals.
     Membership(Membership),
     /// How this bank is, and what waits there for an operator.
-    Status(Box<BankStatus>, Vec<Wait>),
+    Status(Box<BankStatus>, Vec<Wait>, Box<KnownDisks>),
     /// What waits for an operator.
     Waits(Vec<Wait>),
     /// Whether the bank is busy with the job.

@@ -136,7 +136,7 @@ impl<T> Reader<T> {
                 }
             }
             FromBank::Answer { id, mut answer } => {
-                if let Answer::Status(status, _) = &mut answer {
+                if let Answer::Status(status, ..) = &mut answer {
                     status.leader = self.dialer.leader().cloned();
                 }
                 return Some((self.unanswered.remove(&id)?.1, answer));

@@ -74,7 +74,7 @@ impl Identity {
                         self.delete(job.id).await;
                     }
                 }
-                if let Some(Answer::Status(status, _)) = self.ask_at(id, &Query::Status).await {
+                if let Some(Answer::Status(status, ..)) = self.ask_at(id, &Query::Status).await {
                     for name in status.pins {
                         self.unpin(name).await;
                     }

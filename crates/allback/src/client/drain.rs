@@ -36,6 +36,7 @@ impl Client {
                 Some(Answer::Reliance(Some(part))) => {
                     sum.short += part.short;
                     sum.stranded += part.stranded;
+                    sum.being_copied += part.being_copied;
                     sum.counted_on.extend(part.counted_on);
                 }
                 other => return unanswered(other),

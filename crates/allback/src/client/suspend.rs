@@ -273,7 +273,7 @@ impl Attempt<'_> {
             return Ok(());
         }
         let home = match self.client.0.homes.ask_at(cut.id.home, Query::Status).await {
-            Ok(Answer::Status(home, _)) => home,
+            Ok(Answer::Status(home, ..)) => home,
             Err(Error::Refused(Refusal::Elsewhere(_))) => return Err(Refusal::CutGone.into()),
             other => return other.and(Err(Error::Protocol)),
         };

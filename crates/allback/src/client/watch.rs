@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
+use allback_protocol::known_disks::KnownDisks;
 use allback_protocol::message::{Answer, BankInfo, Query};
 use allback_protocol::status::{ClusterStatus, Event, Explanation, Wait};
 use allback_protocol::wait;
@@ -23,14 +24,20 @@ impl Client {
         let answers = self.query_every_bank(Query::Status)?;
         let mut status =
             ClusterStatus { banks: Vec::new(), unreachable: Vec::new(), waits: self.leaderless() };
+        let mut disks = Vec::new();
         for (bank, answer) in answers {
             match answer {
-                Some(Answer::Status(bank, waits)) => {
+                Some(Answer::Status(bank, waits, known)) => {
+                    disks.push(*known);
                     status.banks.push(*bank);
                     status.waits.extend(waits);
                 }
                 _ => status.unreachable.push(bank),
             }
+        }
+        let outdated = Vec::from_iter(KnownDisks::outdated(&disks));
+        for bank in status.banks.iter_mut().filter(|it| outdated.contains(&it.id)) {
+            bank.tables_short = bank.tables_short.max(bank.tables_live.min(1));
         }
         wait::tidy(&mut status.waits);
         Ok(status)

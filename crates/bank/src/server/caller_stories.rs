@@ -234,7 +234,7 @@ fn a_link_is_named_if_both_of_its_banks_have_long_missed_the_other() {
         story.send(reader, Role::Operator, &ToBank::Query { id: 0, query: Query::Status });
         let mut waits = of_the_other.to_vec();
         for (_, message) in story.run(1) {
-            if let FromBank::Answer { answer: Answer::Status(_, own), .. } = message {
+            if let FromBank::Answer { answer: Answer::Status(_, own, _), .. } = message {
                 waits.extend(own);
             }
         }

@@ -223,7 +223,8 @@ impl Leader {
             Query::Unheard => Answer::Unheard(self.unheard(bank, now)),
             Query::Membership => Answer::Membership(bank.directory.membership().clone()),
             Query::Status => {
-                Answer::Status(Box::new(self.status(state)), waits::of(self, state, None))
+                let disks = self.known_disks(bank).into();
+                Answer::Status(Box::new(self.status(state)), waits::of(self, state, None), disks)
             }
             &Query::Waits(account) => Answer::Waits(waits::of(self, state, Some(account))),
             Query::Jobs { from } => {

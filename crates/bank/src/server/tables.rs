@@ -1,6 +1,7 @@
 //! Connects the placer to the log, and to the workers of every bank.
 
 use allback_catalog::Action;
+use allback_protocol::known_disks::KnownDisks;
 use allback_protocol::link::Time;
 use allback_protocol::message::ToBank;
 use allback_protocol::tables::{Answer, FromCatalog, ToCatalog};
@@ -48,6 +49,18 @@ impl Leader {
             || self.lists_a_lost_disk(own)
             || self.disk_loss_spreads_until.is_some();
         self.placer.short_of_copies(&own.catalog).max(is_unsure.into())
+    }
+
+    pub fn known_disks(&self, own: &Bank) -> KnownDisks {
+        let with_disks = own.identities.live.iter().filter(|(_, it)| it.profile.disk.is_some());
+        let counted = self.disk_lists.values().filter_map(|list| {
+            Some((list.iter().map(|&(worker, _)| worker).max()?, list.len() as u32))
+        });
+        KnownDisks {
+            next: WorkerId { bank: own.id, serial: own.identities.joined() },
+            own: with_disks.map(|(worker, _)| worker.serial).collect(),
+            counted: counted.collect(),
+        }
     }
 
     pub fn lists_a_lost_disk(&self, own: &Bank) -> bool {

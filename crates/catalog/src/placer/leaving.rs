@@ -1,27 +1,20 @@
 //! When a worker may leave with its disk.
 //!
 //! A leaving disk's copy can be read, but does not count, so the ordinary repair replaces it. The worker
-//! keeps listing its tables, and each is **released** once the disks that stay serve it, and have
-//! [shown that they work](crate::samples) since it began to ask, and that [their copies are sound](crate::proofs).
+//! keeps listing its tables, and each is **released** once the [judge](super::judge) finds it safe. An operator's
+//! drain asks the same judge about every table, since the workers of its disks may be gone.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use allback_protocol::limits::MAX_LISTED;
 use allback_protocol::link::Time;
-use allback_protocol::tables::{Disk, DiskId, FromCatalog, Redundancy, Reliance, Sample};
+use allback_protocol::tables::{DiskId, FromCatalog, Reliance, Sample};
 use allback_protocol::{TableId, WorkerId};
 
+use super::judge::{Finding, Parting};
 use super::{Action, Placer};
-use crate::disk_list::DiskList;
+use crate::samples::Recency;
 use crate::{Catalog, Change, Record};
-
-/// Whether disks may be about to join, since some have just come or begun to go. When a fleet is candidates, the old
-/// workers must not leave just before their successors come, or as soon as the first has a copy of everything.
-#[derive(Default)]
-pub(super) struct Growth {
-    disks: usize,
-    until: Option<Time>,
-}
 
 /// What a leaving worker is about to be told, and the last round in which it has asked.
 pub(super) struct Releases {
@@ -33,30 +26,19 @@ pub(super) struct Releases {
     /// These are to be looked at, at the next timeout.
     candidates: Vec<TableId>,
     /// These have their copies, but on a disk that has yet to show that it works.
-    unproven: BTreeSet<TableId>,
+    unsampled: BTreeSet<TableId>,
 }
 
 impl Releases {
     fn new(round: u32, since: Time) -> Releases {
-        let (needless, candidates, unproven) = Default::default();
-        Releases { round, since, needless, candidates, unproven }
+        let (needless, candidates, unsampled) = Default::default();
+        Releases { round, since, needless, candidates, unsampled }
     }
 }
 
-const MORE_MAY_JOIN: Time = Time::from_secs(2);
 /// A put of which nothing has been heard for so long has lost its putter. One that lives reports its copies within a
 /// lease of making the last, and has them checked if that has taken long.
 const ABANDONED: Time = Time::from_secs(10);
-
-impl Growth {
-    pub fn watch(&mut self, list: &DiskList, now: Time) {
-        let disks = list.staying().values().sum();
-        if disks != std::mem::replace(&mut self.disks, disks) {
-            self.until = Some(now + MORE_MAY_JOIN);
-        }
-        self.until.take_if(|until| now >= *until);
-    }
-}
 
 impl Placer {
     /// What the tables would lose with these `disks`. It reads the whole catalog.
@@ -70,40 +52,28 @@ impl Placer {
         now: Time,
     ) -> Option<Reliance> {
         self.placement.is_informed.then_some(())?;
-        let (list, mut reliance) = (&self.disk_list, Reliance::default());
-        let mut is_proven = true;
-        let going =
-            BTreeMap::from_iter(disks.iter().map(|&it| (it, self.proofs.note_going(it, now))));
-        // Nothing says where a disk without a worker is. It may be on the same machine as these.
-        let may_go = |&disk: &DiskId| {
-            disks.contains(&disk) || !list.contains(disk) && !catalog.has_given_up_on(disk)
-        };
-        for (table, record) in catalog.after(None).filter(|(_, it)| it.disks.iter().any(may_go)) {
-            let staying = list.reliable_among(&record.disks).into_iter();
-            let (back, mut others): (Vec<_>, Vec<_>) =
-                staying.partition(|it| disks.contains(&it.id));
-            if !self.placement.is_served_by(list, &others) {
+        let (mut reliance, mut is_proven) = (Reliance::default(), true);
+        for (table, record) in catalog.after(None) {
+            // Nothing says where a disk without a worker is. It may be on the same machine as these.
+            let may_go = |&&disk: &&DiskId| {
+                disks.contains(&disk)
+                    || !self.disk_list.contains(disk) && !catalog.has_given_up_on(disk)
+            };
+            let going = record.disks.iter().filter(may_go);
+            let Some(noticed) = going.map(|&it| self.proofs.note_going(it, now)).max() else {
+                continue;
+            };
+            let parting = Parting { disks, noticed, sampled: Recency::Lately };
+            let finding = self.judge(table, record, &parting, now);
+            is_proven &= finding == Finding::Safe;
+            if finding == Finding::Short {
+                let list = &self.disk_list;
                 let is_lost = !record.disks.iter().any(|&disk| list.contains(disk));
+                let is_back =
+                    list.reliable_among(&record.disks).iter().any(|it| disks.contains(&it.id));
                 reliance.short += 1;
-                reliance.stranded += u64::from(is_lost || !back.is_empty());
-            } else {
-                let since = record.disks.iter().filter_map(|disk| going.get(disk)).max();
-                let mut are_sound = |disks: &[&Disk]| {
-                    since.is_none_or(|&since| {
-                        self.proofs.suffice(
-                            table,
-                            owners(disks, list),
-                            self.placement.copies,
-                            since,
-                        )
-                    })
-                };
-                // So that the copies are read while the samples are.
-                is_proven &= are_sound(&others);
-                keep_working(&mut others, list, |it| {
-                    self.samples.has_worked_lately(it, table, now)
-                });
-                is_proven &= self.placement.is_served_by(list, &others) && are_sound(&others);
+                reliance.stranded += u64::from(is_lost || is_back);
+                reliance.being_copied += u64::from(self.repairs.is_under_way(table));
             }
         }
         (is_proven || reliance.short > 0).then_some(reliance)
@@ -198,47 +168,27 @@ impl Placer {
     }
 
     pub(super) fn send_releases(&mut self, catalog: &Catalog, now: Time) {
-        let Placer {
-            releases, samples, proofs, disk_list: list, placement, growth, actions, ..
-        } = self;
-        let full = Redundancy::full(placement.copies);
-        let may_do_with_less = placement.is_informed && growth.until.is_none();
-        let suffice = |disks: &[&Disk]| {
-            full.count(disks.iter().copied()) >= full.copies
-                || may_do_with_less && placement.is_served_by(list, disks)
-        };
-        releases.retain(|&worker, _| list.by_worker(worker).is_some());
-        let has_news = samples.take_news();
-        for (&worker, Releases { round, since, needless, candidates, unproven }) in releases {
-            let Some((_, own)) = list.by_worker(worker) else { continue };
-            let noticed = proofs.note_going(own.id, now);
+        let mut releases = std::mem::take(&mut self.releases);
+        releases.retain(|&worker, _| self.disk_list.by_worker(worker).is_some());
+        let has_news = self.samples.take_news();
+        for (&worker, Releases { round, since, needless, candidates, unsampled }) in &mut releases {
+            let own = self.disk_list.by_worker(worker).expect("it was just seen").1.id;
+            let (disks, noticed) = (&[own].into(), self.proofs.note_going(own, now));
+            let parting = Parting { disks, noticed, sampled: Recency::Since(*since) };
             if has_news {
-                candidates.extend(std::mem::take(unproven));
+                candidates.extend(std::mem::take(unsampled));
             }
             for table in std::mem::take(candidates) {
-                let Some(record) = catalog.get(table) else { continue };
-                let mut disks = list.reliable_among(&record.disks);
-                if !suffice(&disks) {
-                    continue;
-                }
-                keep_working(&mut disks, list, |it| samples.has_worked(it, table, *since, now));
-                if !suffice(&disks) {
-                    unproven.insert(table);
-                } else if proofs.suffice(table, owners(&disks, list), placement.copies, noticed) {
-                    needless.push(table);
+                match catalog.get(table).map(|it| self.judge(table, it, &parting, now)) {
+                    Some(Finding::Safe) => needless.push(table),
+                    Some(Finding::Unsampled) => _ = unsampled.insert(table),
+                    _ => {}
                 }
             }
             let send =
                 |part: &[_]| Action::Send(worker, FromCatalog::Released(*round, part.to_vec()));
-            actions.extend(std::mem::take(needless).chunks(MAX_LISTED).map(send));
+            self.actions.extend(std::mem::take(needless).chunks(MAX_LISTED).map(send));
         }
+        self.releases = releases;
     }
-}
-
-fn owners(disks: &[&Disk], list: &DiskList) -> Vec<WorkerId> {
-    disks.iter().filter_map(|disk| list.by_disk(disk.id)).map(|&(worker, _)| worker).collect()
-}
-
-fn keep_working(disks: &mut Vec<&Disk>, list: &DiskList, mut works: impl FnMut(WorkerId) -> bool) {
-    disks.retain(|disk| list.by_disk(disk.id).is_some_and(|&(worker, _)| works(worker)));
 }

@@ -1,5 +1,6 @@
 //! Answers workers' questions about tables, and tells them what to copy and to delete.
 
+mod judge;
 mod leaving;
 mod surplus;
 
@@ -14,7 +15,8 @@ use allback_protocol::wait::Need;
 use allback_protocol::{BankId, TableId, WorkerId};
 use fastrand::Rng;
 
-use self::leaving::{Growth, Releases};
+use self::judge::Growth;
+use self::leaving::Releases;
 use crate::census::Census;
 use crate::disk_list::{DiskList, DiskOwner};
 use crate::missed::Missed;
@@ -38,6 +40,8 @@ pub struct Placer {
     /// What the last whole sweep counted. Before the first, every table that was there at the start:
     /// operators go by a zero to stop the next worker.
     census: Option<Census>,
+    /// A later one, and when it takes that one's place. Until then disks may say that they lack what it has counted on.
+    next_census: Option<(Census, Time)>,
     /// How many tables were open at the last timeout.
     tables: u64,
     /// Who may hold bytes of each open table that its record does not show, and since when.
@@ -96,6 +100,8 @@ struct Sweep {
 /// Until the other banks have sent a new leader their disk lists, all their disks look absent.
 const WARM_UP: Time = Time::from_secs(1);
 const SWEEP_PAUSE: Time = Time::from_secs(4);
+/// The time that a disk has to say which of the copies that a sweep expects it lacks.
+const OBJECTIONS: Time = Time::from_secs(1);
 const RECORDS_PER_TIMEOUT: usize = 1024;
 /// Digests are nine tenths of what a sweep sends, and would fill a slow link. So more tables than this take turns
 /// to have theirs sent, one sweep in so many.
@@ -119,6 +125,7 @@ impl Placer {
             missed: Missed::default(),
             shortage: Shortage::default(),
             census: None,
+            next_census: None,
             tables: 0,
             holders: BTreeMap::new(),
             trees: BTreeMap::new(),
@@ -283,8 +290,8 @@ impl Placer {
                 self.announced.remove(&copies.table);
                 if catalog.get(copies.table).is_some_and(|record| record.covers(copies)) {
                     for &disk in &copies.disks {
-                        self.count_copy(copies.table, disk);
                         let Some(&(worker, _)) = self.disk_list.by_disk(disk) else { continue };
+                        self.count_copy(copies.table, worker);
                         self.proofs.note_sound(copies.table, worker);
                         self.expected
                             .entry(worker)
@@ -341,6 +348,9 @@ impl Placer {
         self.disk_list.forgive(now);
         self.missed.forget_old(now);
         self.shortage.forget_old(now);
+        if let Some((census, _)) = self.next_census.take_if(|it| now >= it.1) {
+            self.census = Some(census);
+        }
         if now >= self.sweep.starts {
             self.sweep(catalog, now);
         }
@@ -377,7 +387,8 @@ impl Placer {
             return catalog.len() as u64;
         }
         let counted = self.census.as_ref().map_or(0, |it| it.at_most(&self.disk_list));
-        counted.max(self.sweep.census.short).min(self.tables)
+        let since = self.next_census.as_ref().map_or(0, |(it, _)| it.at_most(&self.disk_list));
+        counted.max(since).max(self.sweep.census.short).min(self.tables)
     }
 
     /// How much it keeps about tables. Once they are all freed, this comes down to zero.
@@ -585,6 +596,11 @@ impl Placer {
             let Some(record) = self.look_up(from, table, catalog) else { continue };
             if record.disks.contains(&disk) {
                 lost.push(table);
+                let full = Redundancy::full(self.placement.copies);
+                let others = self.disk_list.staying_among(&record.disks).into_iter();
+                if full.count(others.filter(|it| it.id != disk)) < full.copies {
+                    self.counts_of(table).for_each(|census| census.short += 1);
+                }
             } else if self.keepers(record, disk).is_some() {
                 replaced.push(table);
             }
@@ -615,7 +631,7 @@ impl Placer {
             let number = self.sweep.number + 1;
             let next = Sweep { starts: now + SWEEP_PAUSE, number, ..Sweep::default() };
             let finished = std::mem::replace(&mut self.sweep, next);
-            self.census = Some(finished.census);
+            self.next_census = Some((finished.census, now + OBJECTIONS));
             let absences = self.repairs.end_sweep();
             if absences != catalog.absences {
                 self.actions.push_back(Action::Propose(Change::Absent(absences)));
@@ -649,20 +665,23 @@ impl Placer {
         let full = Redundancy::full(self.placement.copies);
         let is_short = full.count(self.disk_list.staying_among(&record.disks)) < full.copies;
         self.sweep.census.short += u64::from(is_short && record.digest.is_some());
-        for &disk in record.disks.iter().filter(|&&it| !is_short && self.disk_list.stays(it)) {
-            self.sweep.census.rely_on(disk);
+        let staying = record.disks.iter().filter(|&&it| !is_short && self.disk_list.stays(it));
+        for &(worker, _) in staying.filter_map(|&disk| self.disk_list.by_disk(disk)) {
+            self.sweep.census.rely_on(worker);
         }
         if absent.len() > self.placement.copies && !is_short {
             self.actions.push_back(Action::Propose(Change::Lost(absent[0], vec![table])));
         }
     }
 
-    /// Adds a new copy to the counts that have passed its table by.
-    fn count_copy(&mut self, table: TableId, disk: DiskId) {
-        self.census.iter_mut().for_each(|census| census.rely_on(disk));
-        if Some(table) <= self.sweep.reached {
-            self.sweep.census.rely_on(disk);
-        }
+    /// The counts that have passed `table` by.
+    fn counts_of(&mut self, table: TableId) -> impl Iterator<Item = &mut Census> {
+        let current = (Some(table) <= self.sweep.reached).then_some(&mut self.sweep.census);
+        self.census.iter_mut().chain(self.next_census.iter_mut().map(|it| &mut it.0)).chain(current)
+    }
+
+    fn count_copy(&mut self, table: TableId, worker: WorkerId) {
+        self.counts_of(table).for_each(|census| census.rely_on(worker));
     }
 
     fn repair(&mut self, catalog: &Catalog, now: Time) {

@@ -17,7 +17,12 @@ pub struct Workers {
     disks: BTreeSet<DiskId>,
     /// Those that were fenced, and until when each is expected back. They have not left of their own accord.
     fenced: BTreeMap<WorkerId, Instant>,
+    /// How many tables were short when copying was last seen to go on, and when that was.
+    headway: Option<(u64, Instant)>,
 }
+
+/// Workers whose time has run out are waited for until nothing has been copied for so long.
+const STANDSTILL: Duration = Duration::from_secs(10);
 
 /// The workers on these hosts.
 pub fn on<'a>(
@@ -43,7 +48,7 @@ impl Workers {
         let age = |fence: &Fence| unix_time.saturating_sub(Duration::from_millis(fence.unix_ms));
         let back_by = |fence| Instant::now() + RESTART.saturating_sub(age(fence));
         let fenced = fences(status, &hosts).map(|it| (it.worker, back_by(it))).collect();
-        Workers { hosts, found: BTreeMap::new(), disks: BTreeSet::new(), fenced }
+        Workers { hosts, found: BTreeMap::new(), disks: BTreeSet::new(), fenced, headway: None }
     }
 
     pub fn count(&self) -> usize {
@@ -90,8 +95,10 @@ impl Workers {
         if short == 0 {
             return Ok(presence);
         }
+        self.headway.take_if(|&mut (before, _)| reliance.being_copied > 0 || short < before);
+        let (_, since) = *self.headway.get_or_insert((short, Instant::now()));
         ensure!(
-            !have_joined_again,
+            !have_joined_again || since.elapsed() < STANDSTILL,
             "{short} tables still need the data folders on {hosts}: the workers there stay, \
              without tasks, until others have room"
         );
@@ -100,7 +107,7 @@ impl Workers {
             "{short} tables still need the data folders on {hosts}, or that of a worker which is \
              down: keep those"
         );
-        unknown
+        Ok(Some(format!("{short} tables still need the data folders")))
     }
 
     /// Why the hosts cannot be taken to be without workers.
