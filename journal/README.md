@@ -120,6 +120,8 @@ All the decisions follow by subject.
 - [Saving and repairing tables](saving-tables.md): spares for slow copies, repair without a rate, and erasure coding against three copies.
 - [Workers that leave](leaving.md): a copy that can be read but does not count, and what exit code 0 promises.
 - [A disk's condition](disk-conditions.md): why a dead disk stops counting before its fence, and small tables get no grace.
+- [One judge of disks](one-judge.md) for exit code 0 and `drain --wait`, and why its reads are rationed.
+- [Losses beyond P7](beyond-p7.md): three machines at once, a notice that is too short, and one that is missed.
 - [Surplus copies](surplus-copies.md): a full disk deletes them, and how that races with a worker that leaves.
 - [Fewer domains than copies](fewer-domains.md): one way to count copies for puts, repairs and leaving.
 - [Saving in parallel](saving-in-parallel.md): two disks swap halves, and why a table has no pieces.

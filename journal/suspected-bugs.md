@@ -7,7 +7,6 @@ Each that is **shown** failed in ten runs of ten, and passed without its trigger
 
 | suspicion | outcome | |
 |---|---|---|
-| A short outage has a clean-up given up. | shown | `known/tables/outage_drops_a_clean_up.sh`. 5 s were enough. With `excuse` it outlasted them. |
 | A job with unique tasks waits for an unused bank that has just failed. | shown | `known/user/keys_at_a_bank_that_just_failed.py`. One that began 10 s later was done. |
 | A task that kills its process group kills the banks of its `up`. | shown | `known/operator/task_kills_the_banks_of_its_up.sh`. A prover sent the signal in a Rust task's place. |
 | Parked tasks all count at one bank. | shown | `known/user/parked_tasks_fill_one_bank.py`. 12 MB fitted in three banks of 8 MiB, without room on disk, until they erred. |
@@ -47,4 +46,3 @@ Each that is **shown** failed in ten runs of ten, and passed without its trigger
 By models that tested the clients, the operator's tools and the core. None has a script.
 
 - A job whose 20,000 tasks all err parked only 58 in 80 s. With two emptied seats, the first `disk-gone` took over 10 s.
-- **By reading:** a repeated `resume` of an old copy replaces a job that has since been suspended to another place, where its later results survive.
