@@ -36,6 +36,9 @@ pub(crate) struct HandOver {
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 /// Homes say by themselves when a table has become safe, so later passes only make up for losses.
 const LAST_PAUSE: Duration = Duration::from_secs(1);
+/// Those two for each table of a long list. A home that gets lists faster than it reads them never catches up.
+const PAUSES_PER_TABLE: (Duration, Duration) =
+    (Duration::from_micros(20), Duration::from_micros(200));
 const FRESH_FOR: Duration = Duration::from_millis(500);
 
 impl HandOver {
@@ -107,11 +110,16 @@ impl HandOver {
             lists.extend(others.into_iter().map(|bank| (bank, Vec::new())));
         }
         self.reached = part.get(MAX_LISTED - 1).copied();
-        self.ask_at = now + if self.reached.is_some() { FIRST_PAUSE } else { self.pause };
-        if self.reached.is_none() {
-            self.pause = LAST_PAUSE.min(3 * self.pause);
-        }
+        self.ask_at = now + if self.reached.is_some() { FIRST_PAUSE } else { self.next_pause() };
         lists
+    }
+
+    fn next_pause(&mut self) -> Duration {
+        let tables = self.awaited.len() as u32;
+        let longest = LAST_PAUSE.max(PAUSES_PER_TABLE.1 * tables);
+        let pause = self.pause.clamp(PAUSES_PER_TABLE.0 * tables, longest);
+        self.pause = 3 * pause;
+        pause
     }
 
     fn begin_round(&mut self) {
@@ -136,4 +144,16 @@ fn only_fresh_releases_of_the_last_list_let_a_worker_go() {
     hand_over.release(2, &tables, late);
     hand_over.close(tables.into());
     assert_eq!(hand_over.awaited(), 0);
+}
+
+#[test]
+fn a_long_list_is_repeated_less_often() {
+    for (tables, passes) in [(10, 33), (50_000, 5)] {
+        let mut hand_over =
+            HandOver::new((0..tables).map(|n| TableId::new(BankId::FIRST, n)).collect());
+        let lists =
+            (0..30_000).flat_map(|ms| hand_over.poll(std::iter::empty(), Time::from_millis(ms)));
+        let listed: usize = lists.map(|(_, tables)| tables.len()).sum();
+        assert!((2 * tables..=(passes + 1) * tables).contains(&(listed as u64)), "{listed}");
+    }
 }
