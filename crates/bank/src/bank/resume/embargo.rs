@@ -84,4 +84,5 @@ pub(in crate::bank) fn tend_embargoes(bank: &mut Bank) {
     });
     bank.loads.embargoes.laid = laid;
     bank.loads.embargoes.accepted.retain(|job| !bank.directory.is_lost(job.home()));
+    bank.queues.sticky.lift_embargoes(|job| bank.loads.embargoes.contains(job));
 }

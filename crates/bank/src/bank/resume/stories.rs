@@ -677,3 +677,24 @@ fn a_copy_from_before_a_suspension_does_not_replace_it_but_one_from_after_it_doe
         cluster.expect_the_answer(new);
     }
 }
+
+#[test]
+fn a_sticky_task_goes_to_the_bank_of_its_key_only_once_its_job_is_whole() {
+    let mut cluster = Cluster::new(3);
+    let table = cluster.table();
+    let mut pages = copy(table);
+    pages.retain(|page| !matches!(page, Page::SeenKeys(_)));
+    let tasks =
+        pages.iter_mut().filter_map(|it| if let Page::Tasks(all) = it { Some(all) } else { None });
+    for (key, task) in (0..).zip(tasks.flatten()) {
+        task.history.get_or_insert_default().sticky = Some(allback_protocol::task::StickyKey(key));
+    }
+    cluster.lanes = vec![Lane::Work];
+    let mut loader = cluster.load(head(&pages), &pages);
+    assert_eq!(cluster.ran, [""; 0]);
+    cluster.lanes = Lane::ALL.into();
+    loader.finish().unwrap();
+    cluster.drive(&mut loader);
+    assert!(cluster.ran.contains(&"outer(a b inner(c kept))".into()), "{:?}", cluster.ran);
+    cluster.expect_nothing_left(table);
+}

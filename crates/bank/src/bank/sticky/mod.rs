@@ -39,6 +39,9 @@ pub(super) struct Sticky {
     unseated: Option<ReadyQueue>,
     /// Those that must be placed anew. They may be millions, and move a part at a time.
     moving: Vec<ReadyQueue>,
+    /// Those of jobs that are not whole yet. The bank of their key may know of no embargo.
+    #[serde(default)]
+    embargoed: BTreeMap<JobId, ReadyQueue>,
 }
 
 impl Sticky {
@@ -47,7 +50,7 @@ impl Sticky {
     }
 
     pub fn staying(&self) -> impl Iterator<Item = ReadyQueue> {
-        self.by_worker.values().copied().chain(self.unseated)
+        self.by_worker.values().chain(self.embargoed.values()).copied().chain(self.unseated)
     }
 
     pub fn wait_for(&self, worker: WorkerId) -> bool {
@@ -61,6 +64,12 @@ impl Sticky {
     /// There may be a worker now for the tasks that had none.
     pub fn reconsider(&mut self) {
         self.moving.extend(self.unseated.take());
+    }
+
+    /// Has the tasks placed whose job `is_embargoed` no more.
+    pub fn lift_embargoes(&mut self, is_embargoed: impl Fn(JobId) -> bool) {
+        let free = self.embargoed.extract_if(.., |&job, _| !is_embargoed(job));
+        self.moving.extend(free.map(|(_, tasks)| tasks));
     }
 
     /// For each job that has such tasks: the class of one, and about how many are of its type.
@@ -149,7 +158,11 @@ fn is_starved(identity: &Identity, job: JobId) -> bool {
 
 /// Has a task wait for the worker of its `key`. If it `was_sent`, every bank that ranks higher has been passed over.
 pub(super) fn place(bank: &mut Bank, key: StickyKey, task: Task, was_sent: bool) {
-    let Bank { id, queues, identities, parts, directory, channels, clock, .. } = bank;
+    let Bank { id, queues, identities, parts, directory, channels, clock, loads, .. } = bank;
+    if loads.embargoes.contains(task.job()) {
+        let queue = queues.sticky.embargoed.entry(task.job());
+        return queue.or_insert_with(|| ReadyQueue::new(parts)).push(parts, task);
+    }
     let (class, rank) =
         (task.class(), |bank: BankId| mix(u64::from(key.0) << 16 | u64::from(bank.0)));
     // Banks do not know whose workers are sick or draining. Unless it only went down the ranks, it could go round.
