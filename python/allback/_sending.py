@@ -233,6 +233,9 @@ class State:
                 or (now[key].kind == "subclasses" and causes.get(key) == key)
             ):
                 raise AllbackError(why)
+            if now[key].kind == "task":
+                now[key].value.function = _failing(now[key].value.function, why)
+                continue
             if key in self.references and key in unsteady:
                 reference = self.references[key]
                 value = receiver.persistent_load(reference) if type(reference) is str else reference
@@ -502,6 +505,11 @@ def _why_unsteady(here: Variables, key: str) -> str:
     if key not in here.all:
         return f"`{key}` is made by the client's import, but not by this worker's"
     return f"`{key}` has another value at each import. {here.cure(key)}"
+
+
+def _failing(function: Any, why: str) -> Any:
+    """Poison would not do for a task, since a process lists the signatures of all its tasks."""
+    return functools.wraps(function)(lambda *_, **__: _poison.fail(why))
 
 
 def _expect(key: str) -> None:

@@ -206,3 +206,19 @@ def test_a_new_program_has_its_jobs_hashes(bare, name, main, tag, expected):
         env = {**join_env(bare), "PYTHONHASHSEED": str(turn + 1)}
         said = output("main.py", name, *["again"] * turn, env=env)
     assert expected in said
+
+
+@pytest.mark.parametrize(("first", "expected"), [("sound", "[1]"), ("ask", "has a sqlite3")])
+def test_a_task_that_holds_what_stayed_behind_fails_no_other(bare, first, expected):
+    script = f"""
+        import allback, sqlite3
+        @allback.task
+        def ask(cx, db=sqlite3.connect(":memory:")): return db is None
+        @allback.task
+        def sound(cx): return 1
+        if __name__ == "__main__":
+            try: print(allback.Client().run({first}).results)
+            except allback.AllbackError as error: print(error)
+    """
+    put({"main.py": script})
+    assert expected in output("main.py", env=join_env(bare))
