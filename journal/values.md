@@ -14,7 +14,7 @@ So the key of a poison is a subclass of `str` whose `==` fails the task, unless 
 | Poison every variable that has such a part | One open file among a command line's options would take all the others along. |
 | Guard every poison | Python does not specialise lookups in a dictionary with such a key: a recursive `fib` took 14% longer. Nearly every script has an unused `cluster`. So only names that the job's code may look up are guarded. |
 
-A loop over `values()` looks up no name. `isinstance` fails there and `callable` is right, but `type(it) is int` is still false.
+A loop over `values()` looks up no name. `isinstance` fails there and `callable` is right, but [`type(it) is int` is still false](../known/programs/type_in_a_loop_over_values.sh).
 
 ## Views
 

@@ -429,7 +429,8 @@ class _Receiver(pickle.Unpickler):
                 self.lost[key] = f"`{key}` cannot be copied: {stale[id(it)]}"
             elif names and key in now and now[key].kind == "name" and not callable(now[key].value):
                 numbers = _reading.numbers_in([it])
-                is_named = now[key].path.rpartition(".")[2] in names
+                name = now[key].path.rpartition(".")[2]
+                is_named = name in names or f"{name}[]" in names
                 if is_named or any(abs(number) >= _stored_hashes.WHOLE for number in numbers):
                     self.lost[key] = f"`{key}` {OTHER_HASHES}"
 

@@ -98,14 +98,15 @@ def made_of_hashes(codes: Collection[CodeType]) -> set[str]:
 def _follow(code: CodeType, found: set[str]) -> None:
     """A statement that names such a value passes it on to all that it stores, returns or fills.
 
-    What it may pass it to is found too, as `NAME()`.
+    What it may pass it to is found too, as `NAME()`, and a variable that a function fills as `NAME[]`.
     """
     parameters = code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
     own, named, called, is_hash, ended_at = set[str](), set[str](), set[str](), False, None
+    loaded: list[str] = []
     for step in dis.get_instructions(code):
         kind, value, line = step.opname, step.argval, step.positions and step.positions.lineno
         if ended_at and line != ended_at:
-            named, called, is_hash, ended_at = set(), set(), False, None
+            named, called, loaded, is_hash, ended_at = set(), set(), [], False, None
         if type(value) is CodeType:
             is_hash |= value.co_name[0] == "<" and bool(_code.words_of(value) & (found | {"hash"}))
         elif "FAST" in kind or "DEREF" in kind:
@@ -115,6 +116,7 @@ def _follow(code: CodeType, found: set[str]) -> None:
         elif kind in ("LOAD_GLOBAL", "LOAD_NAME", "LOAD_ATTR", "LOAD_METHOD"):
             is_hash |= value in found or (value == "hash" and kind in ("LOAD_GLOBAL", "LOAD_NAME"))
             called |= set() if is_hash else {f"{value}()"}
+            loaded += [f"{value}[]"] if kind == "LOAD_GLOBAL" else []
         found |= called if is_hash else set()
         # It ends a function that returns nothing.
         is_hash &= not (ended_at and kind in ("LOAD_CONST", "RETURN_CONST") and value is None)
@@ -126,6 +128,7 @@ def _follow(code: CodeType, found: set[str]) -> None:
                 found |= {value} - {*parameters}
             elif is_hash and "FAST" not in kind:
                 found |= {code.co_name} if kind.startswith("RETURN") else named
+                found.update({"STORE_SUBSCR": loaded, "POP_TOP": loaded[:1]}.get(kind, ()))
 
 
 def _gives(recipe: tuple[Part, ...], values: dict[str, Any], number: int) -> bool:

@@ -169,7 +169,8 @@ def test_another_script_finds_the_classes_of_a_result(bare):
 
 RETRIED = """
 import allback, sys
-GOAL = hash("goal")
+GOAL, BUCKETS = hash("goal"), {{}}
+def note(goal): BUCKETS[goal] = hash(goal) % 1000
 @allback.task
 def solve(cx): cx.add("solved")
 @allback.task
@@ -191,6 +192,7 @@ if __name__ == "__main__":
     ("name", "main", "tag", "expected"),
     [
         ("top", "DEPTH = 10**9", "DEPTH and GOAL", "1 done"),
+        ("noted", "note('goal')", "BUCKETS['goal']", "`main.BUCKETS` is made of hashes"),
         ("cut", "TAG = hash('goal') % 1000", "TAG", "`main.TAG` is made of hashes"),
         (
             "filled",
