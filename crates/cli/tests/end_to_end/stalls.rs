@@ -295,7 +295,7 @@ fn banks_with_large_state_is_retired_and_written_off() {
     let lost =
         watched.up.processes().into_iter().filter(|it| it["role"] == "bank" && it["bank"] == 2);
     lost.for_each(|replica| signal(replica["pid"].as_u64().unwrap() as u32, libc::SIGSTOP));
-    remove("write-off bank 2");
+    remove("write-off bank 2 --replicas-are-stopped");
     assert!(failure(&wide).contains("written off"));
     let stalls = watched.client.status().unwrap().banks.into_iter().map(|it| it.longest_stall);
     assert!(stalls.map(|stall| stall.cpu_ms).max() < Some(200));
