@@ -97,3 +97,5 @@ The stories of `sim/tests/small_jobs.rs` each run one seed, and their long tasks
 
 - **The flood's story** wants the huge job to have 6 to 9 of 16 slots at each of ten looks. In 3 of 10 seeds it had 5 or 10 at one look. Either the flood got idle slots beyond its share, or a worker had just begun four long tasks as it was asked to keep their slots. No run is interrupted, so either lasts for one task.
 - **Lines of nested scopes** on two banks with four slots a worker took under 0.4 s in 139 of 140 seeds, and 0.43 s in one. In a draft without costs one line took 5.1 s, so it met no kept slot. That cause is not known.
+
+`service-giants-calm` failed in its first run here, in a test build on a busy machine. The giant's first task spawned for 0.6 s and was billed for that, but had recorded only the 3 µs before its first spawn. The bill was right. That task now records that it still runs.

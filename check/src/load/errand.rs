@@ -59,7 +59,7 @@ impl Errand {
         self.job
     }
 
-    fn work(&self, cx: &Context) {
+    fn work(&self, cx: &Context) -> Stint {
         let stint = Stint {
             run: record::unique_number(),
             job: self.job,
@@ -76,6 +76,7 @@ impl Errand {
             left = left.saturating_sub(PULSE_MS);
             record::write(Entry::Works(stint.clone()));
         }
+        stint
     }
 }
 
@@ -83,7 +84,7 @@ impl Task for Errand {
     const NAME: &'static str = "errand";
 
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
-        self.work(cx);
+        let stint = self.work(cx);
         cx.add(&Errand::counter(self.job), 1);
         let follower = |followers| Leg { followers, ..Leg::of(self.leg.ms) };
         let follower = self.leg.followers.checked_sub(1).map(follower);
@@ -91,6 +92,10 @@ impl Task for Errand {
         for &leg in self.children.iter().chain(&follower) {
             cx.spawn(&Errand { job: self.job, index, leg, children: Vec::new() })?;
             index += 1 + leg.followers;
+            // Spawning thousands takes time too, and that is billed.
+            if index.is_multiple_of(100) {
+                record::write(Entry::Works(stint.clone()));
+            }
         }
         Ok(cx.emit(&self.index)?)
     }
