@@ -10,7 +10,6 @@ import subprocess
 import sys
 import tempfile
 import traceback
-from typing import Any
 
 from . import _copy, _hashes, _job, _modules, _native
 from ._variables import Variables
@@ -81,7 +80,6 @@ def run_import(imports: _modules.Imports, start: str, copy: str, secret: bytes) 
 
 
 def main() -> None:
-    absent: list[str] = []
     try:
         with open(int(sys.argv[1]), "r+b") as file:
             file.seek(0)
@@ -89,8 +87,6 @@ def main() -> None:
             _hashes.tidy_environment(seed)
             imports = _modules.Imports(**fields)
             if copy:
-                _copy.hold_root_to_modes()
-                _note_placeholders(absent)
                 _job.import_in(copy, start, imports, {})
             else:
                 _copy.divert_logs("", lambda: True)
@@ -101,27 +97,8 @@ def main() -> None:
             )
             file.seek(0)
             pickle.dump(variables.digests, file)
-    except BaseException as error:  # noqa: BLE001
-        _copy.explain(error)
-        for path in absent[-1:]:
-            error.add_note(
-                f"{path} has not travelled with the job. Name it in `Client(data=[...])`"
-            )
+    except BaseException:  # noqa: BLE001
         traceback.print_exc()
         os._exit(1)
     # The import's threads must not keep this process, nor its handlers of `atexit` run.
     os._exit(0)
-
-
-def _note_placeholders(absent: list[str]) -> None:
-    """Adds those that Python opens, to explain an import that fails. One that gets by is caught on the workers."""
-
-    def audit(event: str, args: tuple[Any, ...]) -> None:
-        if event in _copy.OPENINGS and isinstance(args[0], str | os.PathLike):
-            path = os.path.abspath(os.fsdecode(args[0]))
-            while _copy.is_inside(path) and not os.path.lexists(path):
-                path = os.path.dirname(path)
-            if _copy.is_inside(path) and (_copy.is_wired(path) or _copy.is_absent(path)):
-                absent.append(path)
-
-    sys.addaudithook(audit)

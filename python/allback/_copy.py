@@ -1,15 +1,13 @@
 """In a job's process: the read-only copy of the user's files.
 
-What has stayed behind has a placeholder there, and the worker fails a task that uses one. See
-`crates/prover/src/placeholders.rs`.
+What has stayed behind has a placeholder there, and the worker fails a task that uses one or changes a file. See
+`crates/prover/src/watch.rs`.
 """
 
-import ctypes
 import functools
 import logging
 import os
 import re
-import shutil
 import stat
 import subprocess
 from collections.abc import Callable, Iterator
@@ -17,27 +15,12 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-PR_CAPBSET_DROP, CAP_DAC_OVERRIDE, CAP_SYS_PTRACE, CAPABILITY_VERSION = 24, 1, 19, 0x20080522
-READ_ONLY = "a job's files are read-only, so write to an absolute path or a temporary folder"
 # The audit events by which Python opens a file or a folder.
 OPENINGS = frozenset(["open", "os.listdir", "os.scandir"])
 # One of a shell's.
 WORD = re.compile(r"""[^\s;|&<>()'"`=]+""")
 
 _copy = ""
-
-
-def hold_root_to_modes() -> None:
-    """Gives up the right to write to read-only files, for this process and all that it starts."""
-    libc = ctypes.CDLL(None)
-    libc.prctl(PR_CAPBSET_DROP, *map(ctypes.c_ulong, (CAP_DAC_OVERRIDE, 0, 0, 0)))
-    header, sets = (ctypes.c_uint32 * 2)(CAPABILITY_VERSION, 0), (ctypes.c_uint32 * 6)()
-    if libc.capget(header, sets) == 0:
-        effective, permitted, inheritable = (it & ~(1 << CAP_DAC_OVERRIDE) for it in sets[:3])
-        # See `src/rights.rs`.
-        is_needed = not effective & 1 << CAP_SYS_PTRACE
-        sets[:3] = [effective, sets[1] if is_needed else permitted, inheritable]
-        libc.capset(header, sets)
 
 
 def divert_logs(copy: str, is_loading: Callable[[], bool]) -> None:
@@ -66,26 +49,6 @@ def divert_logs(copy: str, is_loading: Callable[[], bool]) -> None:
     logging.FileHandler._open = open_log  # type: ignore[method-assign, assignment]
 
 
-def make_copies_writable() -> None:
-    """The files are read-only by their modes, which `shutil` would pass on to what a task makes of them."""
-
-    def is_jobs(path: int | str) -> bool:
-        path = f"/proc/self/fd/{path}" if isinstance(path, int) else os.fsdecode(path)
-        return os.path.realpath(path).startswith(os.path.realpath(_copy) + "/")
-
-    def then_writable(usual: Callable[..., None]) -> Any:
-        @functools.wraps(usual)
-        def copy(src: Any, dst: Any, **options: Any) -> None:
-            usual(src, dst, **options)
-            is_link = not isinstance(dst, int) and os.path.islink(dst)
-            if not is_link and is_jobs(src) and not is_jobs(dst):
-                os.chmod(dst, os.stat(dst).st_mode | stat.S_IWUSR)
-
-        return copy
-
-    shutil.copymode, shutil.copystat = map(then_writable, (shutil.copymode, shutil.copystat))
-
-
 def follow_links_in_commands() -> None:
     """Has it count as a use if a command names a placeholder that is a link. `find` would pass over that unnoticed."""
 
@@ -111,13 +74,6 @@ def follow_links_in_commands() -> None:
         return usual_system(command)
 
     subprocess.Popen.__init__, os.system = start, system  # type: ignore[method-assign]
-
-
-def explain(error: BaseException) -> None:
-    """Says why, if a task could not write among its files."""
-    with suppress(TypeError, OSError):
-        if isinstance(error, PermissionError) and is_inside(error.filename):
-            error.add_note(READ_ONLY)
 
 
 def files_in(folder: str) -> Iterator[str]:

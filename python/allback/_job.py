@@ -112,7 +112,6 @@ def restart(words: list[str]) -> NoReturn:
 def load(folder: str, *modules: str) -> list[tuple[str, str]]:
     """Gives the types of the job's tasks. Only `submit --program` names `modules`."""
     global failure, may_be_escaped
-    _copy.hold_root_to_modes()
     _modules.is_shipped = True
     _poison.part_from_parent()
     os.chdir(folder)
@@ -194,7 +193,6 @@ def _load_clients(copy: str, launch: Launch, secret: bytes) -> None:
     _environment.guard(
         plan.environment or {}, {*plan.other_commands}, environment, plan.may_read_environment
     )
-    _copy.make_copies_writable()
     spelling.apply_to_arguments(plan.size)
     _copy.follow_links_in_commands()
     _earlier.guard_unlisted_folders(copy)
@@ -226,7 +224,6 @@ def _load_program(copy: str, modules: list[str]) -> None:
             ".".join(it.with_suffix("").parts).removesuffix(".__init__") for it in files
         )
     _modules.load(modules, _modules.Finder(copy, origin))
-    _copy.make_copies_writable()
     _program.set_up(copy)
     if not TASKS:
         sys.exit("error: the program defines no task")

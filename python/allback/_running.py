@@ -14,7 +14,6 @@ from typing import Any, NoReturn
 
 from . import (
     _context,
-    _copy,
     _earlier,
     _hindrances,
     _job,
@@ -119,7 +118,6 @@ def run(
         _hindrances.raised.clear()
         # Without this frame. In a variable, the traceback would make a cycle that keeps tables.
         error.with_traceback(error.__traceback__ and error.__traceback__.tb_next)
-        _copy.explain(error)
         if not _modules.is_shipped and _unshipped.has_older_code():
             native.stay()
             _context._kept.clear()

@@ -10,7 +10,6 @@ mod exit;
 mod link;
 mod output;
 mod program;
-mod rights;
 mod settings;
 mod table;
 mod task;

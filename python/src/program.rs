@@ -69,7 +69,14 @@ impl Program {
             program.outline_around(&start).map(|()| program.trial())
         };
         let trial = exit::detach(work.py(), unpack).map_err(refuse)??;
-        work.call1((trial.top.as_os_str(),))
+        let outcome = work.call1((trial.top.as_os_str(),));
+        // An import that was misled may fail in any way, or not at all.
+        let Err(cause) = exit::detach(work.py(), || trial.ensure_unmisled()) else {
+            return outcome;
+        };
+        let error = AllbackError::new_err(format!("while your modules were imported: {cause}"));
+        error.set_cause(work.py(), outcome.err());
+        Err(error)
     }
 
     fn digest(&self, with_surroundings: bool) -> String {

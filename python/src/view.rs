@@ -16,7 +16,6 @@ use pyo3::types::PyMemoryView;
 
 use crate::context::Context;
 use crate::link::Held;
-use crate::rights::WorkersRights;
 use crate::table::TableRef;
 
 /// Small tasks map the same tables again and again, and a new mapping would have to fault its pages in anew. But one
@@ -67,7 +66,6 @@ pub(crate) fn of_workers<'py>(
         None => known.expect("it has said that it has a copy"),
         Some(Source::Bytes(bytes)) => Arc::new(Content::Copy(bytes.into_vec())),
         Some(Source::File(path)) => {
-            let _rights = WorkersRights::take();
             // If the worker has fetched the table anew, it no longer vouches for the old file.
             let inode = fs::metadata(&path).map(|it| (it.dev(), it.ino()))?;
             match known.filter(|it| matches!(**it, Content::File(_, known) if known == inode)) {

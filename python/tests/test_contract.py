@@ -323,16 +323,18 @@ def ask(cluster, answer, start="", **options):
 @pytest.mark.parametrize(
     "command", ["echo N = 2 >rules.py", "sed -i s/1/2/ rules.py", "rm rules.py", "touch new.py"]
 )
-def test_no_child_of_a_task_can_change_its_files(bare, command):
+def test_a_task_fails_whose_child_changes_its_files(bare, command):
     put({"rules.py": "N = 1"})
-    answer = f"os.system({command!r}) != 0, os.listdir(), open('rules.py').read()"
-    assert ask(bare, answer) == "(True, ['rules.py'], 'N = 1')"
+    said = ask(bare, f"os.system({command!r})")
+    assert "was written or deleted while the task ran, but a job's files are read-only" in said
 
 
 @pytest.mark.parametrize(
     "copy",
     [
         "shutil.copy('base/a', to)",
+        "os.system(f'cp -a base/. {to}')",
+        "os.system(f'tar -cC base . | tar -xC {to}')",
         "shutil.copy2(pathlib.Path('base/a').resolve(), to)",
         "shutil.copytree('base', to, dirs_exist_ok=True)",
         "shutil.copymode('base/a', os.open(shutil.copyfile('base/a', to + '/a'), 0))",
@@ -342,8 +344,10 @@ def test_what_a_task_makes_of_its_files_can_be_written(bare, copy, tmp_path_fact
     put({"base/a": "1"})
     to = tmp_path_factory.mktemp("out")
     start = f"import shutil\nto = {str(to)!r}"
-    answer = f"[{copy}, os.system(f'echo 2 >>{{to}}/a; touch {{to}}/b'), os.access('base/a', os.W_OK)][1:]"
-    assert ask(bare, answer, start) == "[0, False]"
+    answer = f"[{copy}, os.system(f'echo 2 >>{{to}}/a && touch {{to}}/b')][1]"
+    assert ask(bare, answer, start) == "0"
+    # Root could write whatever the modes are.
+    assert all(it.stat().st_mode & 0o200 for it in (to, to / "a"))
     assert (to / "a").read_text() == "12\n"
 
 

@@ -7,7 +7,6 @@ import shutil
 import signal
 import subprocess
 import sys
-from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -65,11 +64,6 @@ def test_no_run_counts_in_a_copy_that_has_been_emptied(tmp_path_factory):
 def remove(folders):
     assert folders
     for folder in folders:
-        for inner in [Path(folder).parent, *(it for it, _, _ in os.walk(folder))]:
-            if "allback-program-" in str(inner):
-                # What a killed worker leaves is being removed meanwhile.
-                with suppress(FileNotFoundError):
-                    os.chmod(inner, 0o700)
         shutil.rmtree(folder, ignore_errors=True)
 
 
@@ -121,12 +115,15 @@ def test_submit_leaves_the_clients_log_alone(bare):
 
 PROVER = """
     echo allback 2 first count
-    while read -r _ n type _ _ path; do
+    while read -r _ n type tables _ path; do
         if [ $type = first ]; then
+            echo "$PWD/problems" >path && echo "$n put file : path" && read -r _ table
             echo "$n spawn count : $PWD/problems"
+            echo "$n spawn count tables=$table : 0"
         else
             touch $1/begun
             until [ -e $1/go ]; do sleep 0.05; done
+            [ $tables = 0 ] || { echo "$n map 0" && read -r _ _ _ file && path=$(cat $file); }
             echo "$n add problems $(ls $path | wc -l)"
         fi
         echo $n done
@@ -134,31 +131,74 @@ PROVER = """
 """
 
 
-def test_a_path_that_a_prover_passes_on_outlasts_its_worker(tmp_path_factory):
+def delete_problems(worker):
+    [problem] = [it for copy in copies_of(worker) for it in Path(copy).rglob("*.cnf")]
+    problem.unlink()
+
+
+@pytest.mark.parametrize("fault", [lose_the_machine, delete_problems])
+def test_a_prover_finds_its_files_by_a_path_that_it_has_passed_on(tmp_path_factory, fault):
     put({"run.sh": PROVER, "problems/a.cnf": ""})
     outside = tmp_path_factory.mktemp("outside")
     with allback.LocalCluster(1) as cluster:
         words = f"-m allback submit job first --program . -- sh run.sh {outside}".split()
         output(*words, env=join_env(cluster))
         within(60, lambda: (outside / "begun").exists() and cluster.job("job").status().tasks)
-        lose_the_machine(*pids(cluster.dir, "worker"))
+        fault(*pids(cluster.dir, "worker"))
         (outside / "go").touch()
-        assert cluster.job("job").wait(120).counters["problems"] == 1
+        assert cluster.job("job").wait(120).counters["problems"] == 2
+
+
+def test_provers_of_two_workers_do_not_overwrite_each_others_files():
+    prover = """
+        echo allback 2 first square
+        while read -r _ n type _ _ x; do
+            if [ $type = first ]; then
+                for x in $(seq 12); do echo "$n spawn square : $x"; done
+            else
+                echo $x >query && sleep 0.2 && echo "$n add sum $(($(cat query) * x))"
+            fi
+            echo $n done
+        done
+    """
+    put({"run.sh": prover})
+    with allback.LocalCluster(3) as cluster:
+        words = "-m allback submit job first --program . -- sh run.sh".split()
+        output(*words, env=join_env(cluster))
+        assert cluster.job("job").wait(120).counters["sum"] == 650
+
+
+def test_a_path_in_any_form_leads_to_the_files_after_a_placeholder_was_used():
+    work = """
+        import allback, os, zlib
+        @allback.task
+        def first(cx, outside):
+            open(f"{outside}/path", "a").write(os.getcwd() + "\\n")
+            if not os.path.exists(f"{outside}/looked"):
+                os.mkdir(f"{outside}/looked"), open(".env")
+            cx.spawn(count, zlib.compress(os.getcwdb()))
+        @allback.task
+        def count(cx, path): return os.getcwdb() == zlib.decompress(path)
+    """
+    put({"work.py": work, ".env": ""})
+    code = "import os, work\nprint(*client.run(work.first, os.getcwd()).results)"
+    with allback.LocalCluster(1) as cluster:
+        assert client(cluster, code) == "True"
+    looked, counted = Path("path").read_text().split()
+    assert looked == counted
 
 
 @pytest.mark.skipif(os.getuid() != 0, reason="only root has capabilities")
-def test_root_that_may_not_trace_maps_tables_and_still_cannot_write():
+def test_root_that_may_not_trace_maps_tables():
     script = """
         import subprocess, allback
         @allback.task
         def look(cx, table):
-            cx.emit(len(cx.map(table)))
-            try: open("new", "w")
-            except PermissionError: cx.emit(subprocess.call(["touch", "new"]))
+            return len(cx.map(table))
         if __name__ == "__main__":
             with allback.LocalCluster(1) as cluster:
                 print(cluster.run(look, cluster.put(bytes(1 << 20))).results)
     """
     put({"main.py": script})
     words = ["setpriv", "--bounding-set=-sys_ptrace", "--inh-caps=-all", sys.executable, "main.py"]
-    assert subprocess.check_output(words, text=True) == f"{[1 << 20, 1]}\n"
+    assert subprocess.check_output(words, text=True) == f"{[1 << 20]}\n"

@@ -3,8 +3,13 @@
 # ruff: noqa: F811
 
 import os
+import sqlite3
+import subprocess
+import time
+from pathlib import Path
 
 import pytest
+from support import within
 from test_contract import ask
 from test_right_code import bare, client, put  # noqa: F401
 
@@ -114,6 +119,57 @@ def test_a_task_is_not_given_up_for_the_looks_of_others(tmp_path):
     """
     with allback.LocalCluster(1, slots=3) as cluster:
         assert client(cluster, code, cwd="src") == "2 waited"
+
+
+def test_only_the_task_that_looks_is_blamed_whichever_worker_it_is_on(tmp_path):
+    code = f"""
+        import os, time
+        @allback.task
+        def look(cx):
+            while not os.path.exists("{tmp_path}/begun"): time.sleep(0.01)
+            return os.system("cat small.txt")
+        @allback.task
+        def think(cx):
+            open("{tmp_path}/begun", "w")
+            while not os.path.exists("{tmp_path}/end"): time.sleep(0.01)
+        @allback.task
+        def first(cx): cx.spawn(think), cx.spawn(look)
+        job = client.submit("beside", first, on_failure="park")
+        while not job.status().parked_count: time.sleep(0.05)
+        open("{tmp_path}/end", "w")
+        job.wait(check=False)
+        print({{"think" in it for it in job.logs() if "has not travelled" in it}})
+    """
+    with allback.LocalCluster(2) as cluster:
+        assert client(cluster, code, cwd="src") == "{False}"
+
+
+def test_a_walk_from_outside_costs_no_run(tmp_path, tmp_path_factory):
+    programs = tmp_path_factory.mktemp("programs")
+    code = f"""
+        import os, time
+        @allback.task
+        def think(cx):
+            print("run", file=open("{tmp_path}/runs", "a"))
+            while not os.path.exists("{tmp_path}/end"): time.sleep(0.01)
+        client.submit("job", think)
+    """
+    with allback.LocalCluster(1) as cluster:
+        client(cluster, code, cwd="src", env={"ALLBACK_PROGRAM_DIR": str(programs)})
+        within(60, Path("runs").exists)
+        for walk in "du", "find", "du":
+            assert b"deep" in subprocess.check_output([walk, programs])
+            time.sleep(0.3)
+        Path("end").touch()
+        cluster.job("job").wait(60)
+    assert Path("runs").read_text() == "run\n"
+
+
+def test_submit_names_a_placeholder_that_compiled_code_has_read_in_an_import(bare, tmp_path):
+    sqlite3.connect("src/model.db").execute("create table model as select 7")
+    put({"src/rules.py": "import sqlite3\n[N] = sqlite3.connect('model.db').execute('select * from model')"})
+    said = ask(bare, "rules.N", "import rules", cwd="src")
+    assert f"{tmp_path}/src/model.db has not travelled" in said
 
 
 def test_a_task_can_submit_a_job_from_among_placeholders(tmp_path):

@@ -1,36 +1,38 @@
 //! A worker's **copy** of a program's files.
 //!
-//! Python's tasks make paths of `__file__`, and pass those on in any form. So a Python program has one **common** copy,
-//! with the same path on every machine, which the workers of a machine share. A prover may write among its files, so
-//! each worker has a copy of its own. See journal/one-path-for-a-copy.md.
+//! Tasks make paths that lead into it, and pass those on in any form. So a program has one copy, with the same path on
+//! every machine, which the workers of a machine share. See journal/one-path-for-a-copy.md.
 
 use std::collections::BTreeSet;
-use std::fs::{self, OpenOptions};
+use std::fs::{self, DirBuilder, OpenOptions};
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Write};
-use std::os::unix::fs::{OpenOptionsExt, symlink};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use rustix::process::{Resource, getrlimit};
 
-use crate::links;
-use crate::placeholders::{Placeholders, SIGN, link_to_wire};
 use crate::program::{Kind, LAUNCH, Program, is_folder};
-use crate::scratch::{FOLDER_PREFIX, Scratch, remove_all, set_modes};
+use crate::scratch::{FOLDER_PREFIX, Scratch, remove_all};
+use crate::watch::{SIGN, Watch, Witness};
+use crate::watcher::Watcher;
+use crate::wire::link_to_wire;
+use crate::writers::Writers;
+use crate::{Error, links};
 
-/// The folder in a copy that has a Python program's files.
+/// The folder in a copy that has the program's files.
 const FILES: &str = "files";
 const DIGITS: usize = 24;
 
-/// The folder that has the common copies. `$TMPDIR` would not do, since it may be another on each machine.
+/// The folder that has the copies. `$TMPDIR` would not do, since it may be another on each machine.
 pub(crate) fn place() -> PathBuf {
     let given = std::env::var_os("ALLBACK_PROGRAM_DIR").and_then(|it| std::path::absolute(it).ok());
     given.unwrap_or("/var/tmp".into())
 }
 
-/// That of the folder with a copy of a Python program. All have one length.
+/// That of the folder with a copy. All have one length.
 #[derive(Clone)]
 pub(crate) struct Name(String);
 
@@ -73,56 +75,47 @@ impl AsRef<Path> for Name {
 pub(crate) struct Copy {
     /// The folder that has the files.
     pub top: PathBuf,
-    pub placeholders: Arc<Placeholders>,
-    /// It comes last, since the placeholders must no longer be watched as they are removed.
+    pub watch: Arc<Watch>,
+    /// It comes last, since the files must no longer be watched as they are removed.
     pub folder: Scratch,
 }
 
 impl Copy {
-    /// Unpacks a program in `folder`, unless another worker has done so, and watches it.
-    pub fn of(program: &Program, folder: Scratch) -> io::Result<Copy> {
+    /// Unpacks a program in `folder`, unless another worker has done so, and watches it. It gives none if another
+    /// worker's prover writes there, or if that one got there first and this worker's `will_write`.
+    pub fn of(
+        program: &Program,
+        folder: Scratch,
+        watcher: Arc<Watcher>,
+        will_write: bool,
+    ) -> io::Result<Option<Copy>> {
+        let join = || Writers::join(folder.path(), will_write);
+        let writers = match (!program.is_python()).then(join).transpose()? {
+            Some(None) => return Ok(None),
+            writers => writers.flatten(),
+        };
         let top = program.unpack(folder.path())?;
         // A Python client names each file by its whole path.
-        let origin = if program.files.contains_key(Path::new(LAUNCH)) { "/" } else { "" };
-        let mut placeholders = Placeholders::new(folder.path(), &top, origin.as_ref());
-        let mut watch = || {
-            if program.is_python() {
-                placeholders.watch_for_a_move(folder.path())?;
-                let mut folders = program.folders().into_iter();
-                folders.try_for_each(|name| placeholders.watch_for_losses(&top.join(name)))?;
-            }
-            program.files.iter().try_for_each(|(name, file)| {
-                // It may have been deleted before this worker came to watch it.
-                top.join(name).symlink_metadata()?;
-                match file.kind {
-                    Kind::LeftBehind | Kind::FileLeftBehind { .. }
-                        if top.join(name).is_symlink() =>
-                    {
-                        placeholders.link(name)
-                    }
-                    Kind::FileLeftBehind { .. } | Kind::FolderLeftBehind => {
-                        placeholders.watch(name)
-                    }
-                    _ => Ok(()),
-                }
-            })
-        };
-        watch().inspect_err(|error| {
-            if error.kind() == io::ErrorKind::NotFound {
-                folder.discard();
-            }
-        })?;
-        placeholders.catch_up();
-        Ok(Copy { top, placeholders: Arc::new(placeholders), folder })
+        let origin = if program.files.contains_key(Path::new(LAUNCH)) { "/" } else { "" }.as_ref();
+        let watch = Arc::new(Watch::of(program, (folder.path(), &top), origin, watcher, writers)?);
+        Ok(Some(Copy { top, watch, folder }))
     }
 }
 
-/// A copy on the submitter's own machine, which nobody watches. Dropping it removes the files.
+/// A copy on the submitter's own machine. Dropping it removes the files.
 #[doc(hidden)]
 pub struct Trial {
     /// The folder that has them.
     pub top: PathBuf,
+    witness: Option<Witness>,
     _folder: Scratch,
+}
+
+impl Trial {
+    /// Fails as a worker would, if anything has used a placeholder or changed the files.
+    pub fn ensure_unmisled(&self) -> Result<(), Error> {
+        self.witness.iter().try_for_each(Witness::ensure_unmisled)
+    }
 }
 
 impl Program {
@@ -131,18 +124,20 @@ impl Program {
     pub fn trial(&self) -> io::Result<Trial> {
         let new_in = |place: PathBuf| Scratch::shared(&place.join(Name::random()));
         let _folder = new_in(place()).or_else(|_| new_in(std::env::temp_dir()))?;
-        Ok(Trial { top: self.unpack(_folder.path())?.canonicalize()?, _folder })
+        let top = self.unpack(_folder.path())?.canonicalize()?;
+        // A client needs no watch, which only says earlier what the workers would say.
+        let watch = Watcher::start()
+            .and_then(|it| Watch::of(self, (_folder.path(), &top), "/".as_ref(), it, None));
+        let witness = watch.ok().map(|it| Witness::from_now_on(&Arc::new(it)));
+        Ok(Trial { top, witness, _folder })
     }
 
-    /// Gives the folder that has the files. Python's go into one inside `folder`, and are read-only.
+    /// Gives the folder inside `folder` that has the files.
     pub(crate) fn unpack(&self, folder: &Path) -> io::Result<PathBuf> {
-        if !self.is_python() {
-            return self.write_files(folder, folder, 0o200).map(|()| folder.into());
-        }
         let (top, draft) = (folder.join(FILES), folder.join(Name::random()));
         if !top.exists() {
             // The first of several workers to finish wins. With a lock, one that is paused would hold up the others.
-            let made = self.write_files(folder, &draft, 0).and_then(|()| fs::rename(&draft, &top));
+            let made = self.write_files(folder, &draft).and_then(|()| fs::rename(&draft, &top));
             _ = remove_all(&draft);
             made.or_else(|error| if top.exists() { Ok(()) } else { Err(error) })?;
         }
@@ -157,13 +152,19 @@ impl Program {
         folders.chain([Path::new("")]).collect()
     }
 
-    /// Writes them into `top`, for the copy in `folder`. `write` is added to each mode.
-    fn write_files(&self, folder: &Path, top: &Path, write: u32) -> io::Result<()> {
+    /// Writes them into `top`, for the copy in `folder`. Only the watch keeps them read-only: `cp` would pass on a mode
+    /// that forbids writing, and a shell goes on after a write that has failed.
+    fn write_files(&self, folder: &Path, top: &Path) -> io::Result<()> {
         let folders = self.folders();
-        folders.iter().try_for_each(|name| fs::create_dir_all(top.join(name)))?;
+        for name in &folders {
+            let has_stayed =
+                self.files.get(*name).is_some_and(|it| it.kind == Kind::FolderLeftBehind);
+            let mode = 0o700 | if has_stayed { SIGN } else { 0 };
+            DirBuilder::new().mode(mode).create(top.join(name))?;
+        }
         for (name, file) in self.files.iter().filter(|it| !folders.contains(it.0.as_path())) {
             let create = |sign, is_executable| {
-                let mode = sign | write | if is_executable { 0o500 } else { 0o400 };
+                let mode = sign | if is_executable { 0o700 } else { 0o600 };
                 OpenOptions::new().write(true).create_new(true).mode(mode).open(top.join(name))
             };
             let mut made;
@@ -199,27 +200,113 @@ impl Program {
         {
             fs::File::open(top.join(name))?.set_modified(time)?;
         }
-        set_modes(top, &|path| {
-            let file = self.files.get(path.strip_prefix(top).unwrap_or(path));
-            let has_stayed = file.is_some_and(|it| it.kind == Kind::FolderLeftBehind);
-            0o500 | write | if has_stayed { SIGN } else { 0 }
-        })
+        Ok(())
     }
 }
 
-#[test]
-fn another_workers_draft_is_no_loss() {
-    let place = tempfile::tempdir().unwrap();
-    let folder = place.path().join(Name::random());
-    let program = Program::new(crate::Start::Python(Vec::new()));
-    let copy = Copy::of(&program, Scratch::shared(&folder).unwrap()).unwrap();
-    let has_loss = || {
-        copy.placeholders.catch_up();
-        copy.placeholders.has_loss()
-    };
-    let draft = folder.join(Name::random());
-    program.write_files(&folder, &draft, 0).and_then(|()| remove_all(&draft)).unwrap();
-    assert!(!has_loss());
-    fs::rename(folder.join(FILES), draft).unwrap();
-    assert!(has_loss());
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+    use crate::Start;
+
+    fn copy_in(place: &Path, program: &Program, will_write: bool) -> Option<Copy> {
+        let folder = Scratch::shared(&place.join(Name::of(b""))).unwrap();
+        Copy::of(program, folder, Watcher::start().unwrap(), will_write).unwrap()
+    }
+
+    fn program(start: &Start) -> Program {
+        let folder = tempfile::tempdir().unwrap();
+        sh("mkdir -p data .git/a .git/b && echo 1 >data/a && echo 2 >.git/a/b", folder.path());
+        Program::at(folder.path()).unwrap().started_by(start.clone())
+    }
+
+    fn sh(script: &str, folder: &Path) {
+        assert!(
+            Command::new("sh")
+                .args(["-ec", script])
+                .current_dir(folder)
+                .output()
+                .unwrap()
+                .status
+                .success()
+        );
+    }
+
+    fn verdict(start: &Start, script: &str) -> Result<(), Error> {
+        let place = tempfile::tempdir().unwrap();
+        let copy = copy_in(place.path(), &program(start), false).unwrap();
+        let witness = Witness::from_now_on(&copy.watch);
+        sh(script, &copy.top);
+        witness.ensure_unmisled()
+    }
+
+    fn starts() -> [Start; 2] {
+        [Start::Python(Vec::new()), Start::Command(vec!["sh".into()])]
+    }
+
+    #[test]
+    fn any_change_to_what_has_travelled_is_damage() {
+        for start in &starts() {
+            for script in [
+                "rm data/a",
+                "rm -r data",
+                ": >data/a",
+                "echo 2 >data/a",
+                "sed -i s/1/2/ data/a",
+                "mv data ..",
+                "mv ../files ../other",
+                "rm -r ../../*",
+                "python3 -c 'import mmap; f = open(\"data/a\", \"r+\"); mmap.mmap(f.fileno(), 0)[0] = 7'",
+            ] {
+                assert!(matches!(verdict(start, script), Err(Error::Damaged(_))), "{script}");
+            }
+            for script in [": <>data/a", "mkdir __pycache__", "cp -r data .. && echo >>../data/a"] {
+                assert!(verdict(start, script).is_ok(), "{script}");
+            }
+            let is_python = matches!(start, Start::Python(_));
+            assert_eq!(verdict(start, "echo >new && rm new").is_err(), is_python);
+        }
+    }
+
+    #[test]
+    fn a_walk_from_outside_is_no_use_and_hides_none() {
+        let [start, _] = &starts();
+        for script in ["du ../..", "find ../..; du ..", "ls -R ../..", "ls ../porch"] {
+            assert!(verdict(start, script).is_ok(), "{script}");
+        }
+        for script in
+            ["du", "du ..; ls .git/a", "ls .git/a; du ..", "ls ../porch .git", "grep -r 2 .."]
+        {
+            assert!(matches!(verdict(start, script), Err(Error::LeftBehind(_))), "{script}");
+        }
+    }
+
+    #[test]
+    fn a_worker_that_comes_late_sees_damage_but_no_draft() {
+        let (place, program) = (tempfile::tempdir().unwrap(), program(&starts()[0]));
+        let first = copy_in(place.path(), &program, false).unwrap();
+        let draft = first.folder.path().join(Name::random());
+        program.write_files(first.folder.path(), &draft).and_then(|()| remove_all(&draft)).unwrap();
+        assert!(Witness::from_now_on(&first.watch).ensure_unmisled().is_ok());
+        sh(": >data/a", &first.top);
+        assert!(copy_in(place.path(), &program, false).unwrap().watch.is_spoilt());
+    }
+
+    #[test]
+    fn two_workers_never_write_in_one_copy() {
+        let (place, program) = (tempfile::tempdir().unwrap(), program(&starts()[1]));
+        let write = |copy: &Copy| {
+            sh("echo >query", &copy.top);
+            Witness::from_now_on(&copy.watch).ensure_unmisled()
+        };
+        let both = [(); 2].map(|()| copy_in(place.path(), &program, false).unwrap());
+        assert!(both.iter().all(|it| matches!(write(it), Err(Error::Crowded))));
+        drop(both);
+        let alone = copy_in(place.path(), &program, false).unwrap();
+        assert!(write(&alone).is_ok());
+        assert!([false, true].iter().all(|&it| copy_in(place.path(), &program, it).is_none()));
+        assert!(write(&alone).is_ok());
+    }
 }

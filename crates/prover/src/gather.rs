@@ -12,8 +12,8 @@ use std::{env, fs, io};
 use crate::Error;
 use crate::archive::{self, KEYS};
 use crate::pem::{is_pem, is_private_key};
-use crate::placeholders::is_placeholder;
 use crate::program::{File, Kind, MAX_PROGRAM_BYTES, Program, is_folder};
+use crate::watch::is_placeholder;
 
 /// Surroundings of up to so many bytes and entries are small. Each `submit` reads and puts them.
 const SMALL: (u64, usize) = (32 << 20, 2000);

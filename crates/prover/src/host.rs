@@ -7,20 +7,24 @@ use std::collections::{BTreeSet, HashMap};
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
-use std::{env, io, thread};
+use std::{io, thread};
 
 use allback::{Context, DynamicTask, TableId, TableRef, WorkerId, WorkerOptions};
 use parking_lot::Mutex;
 
 use crate::copy::{self, Copy, Name};
 use crate::mending::{self, Lineage, Mended};
-use crate::placeholders::{WIRES, Witness};
 use crate::process::{Launch, Process};
 use crate::program::{self, Program, Start};
 use crate::python::parent::{Parents, Settings};
 use crate::python::starts::Starts;
 use crate::scratch::Scratch;
+use crate::turns::Turns;
+use crate::watch::{self, Witness};
+use crate::watcher::Watcher;
+use crate::wire::WIRES;
 use crate::{Error, run, saved};
 
 /// An idle prover may keep tables, and those must be freed within 30 s of their job's end.
@@ -28,14 +32,14 @@ const UNUSED_FOR: Duration = Duration::from_secs(15);
 const TIDY_EVERY: Duration = Duration::from_secs(2);
 
 pub(crate) struct Host {
-    /// Where provers are unpacked. Other workers may use it too.
-    folder: PathBuf,
+    /// It is started for the first program.
+    watcher: Mutex<Option<Arc<Watcher>>>,
     /// All folders in which a killed worker may have left something.
     places: Mutex<BTreeSet<PathBuf>>,
     memory: Option<u64>,
     cores_per_slot: u32,
     /// By identity as well, since a fence voids the references that a prover keeps.
-    programs: Mutex<HashMap<(WorkerId, TableId), InUse>>,
+    programs: Mutex<HashMap<(WorkerId, TableId), Arc<InUse>>>,
     /// Provers between two tasks, the longest idle first.
     idle: Mutex<Vec<Idle>>,
     most_idle: usize,
@@ -44,8 +48,15 @@ pub(crate) struct Host {
     pub mended: Mended,
 }
 
-/// The lock is held while the program is unpacked, so that its other tasks wait for that.
-type InUse = Arc<Mutex<Option<Arc<Unpacked>>>>;
+/// What a worker knows of a program. It outlasts a copy that is damaged.
+#[derive(Default)]
+struct InUse {
+    /// The lock is held while the program is unpacked, so that its other tasks wait for that.
+    unpacked: Mutex<Option<Arc<Unpacked>>>,
+    /// Whether its prover has added files to a copy.
+    writes: AtomicBool,
+    turns: Turns,
+}
 
 struct Idle {
     process: Process,
@@ -65,25 +76,19 @@ struct Unpacked {
     used_at: Mutex<Instant>,
     /// The folders that have travelled.
     folders: BTreeSet<PathBuf>,
-    /// Once a placeholder has been used, each run has a copy to itself. Otherwise every try of the task that uses one
-    /// would fail all that run beside it, until those are given up too. These are the copies that no run has now.
-    spares: Mutex<Vec<Arc<Unpacked>>>,
-    /// It comes last, since the witnesses in `launch` must no longer watch it as it is removed.
+    /// It comes last, since `launch` must no longer watch it as it is removed.
     copy: Copy,
 }
 
 impl Host {
     pub fn start(memory: Option<u64>, options: &WorkerOptions) -> io::Result<Arc<Host>> {
-        let tables = &options.tables;
-        let temporary = || env::var_os("TMPDIR").unwrap_or("/var/tmp".into()).into();
-        let folder = tables.cache_dir.clone().or(tables.dir.clone()).unwrap_or_else(temporary);
         let cores = || thread::available_parallelism().map_or(1, usize::from);
         let slots = options.slots.or(options.cores).map_or_else(cores, |slots| slots as usize);
-        let (folder, (programs, idle)) = (std::path::absolute(folder)?, Default::default());
+        let (watcher, programs, idle) = Default::default();
         // With fewer, jobs that take turns in a slot would start a process at every turn.
         let host = Arc::new(Host {
-            places: Mutex::new([folder.clone(), copy::place(), WIRES.into()].into()),
-            folder,
+            places: Mutex::new([copy::place(), WIRES.into()].into()),
+            watcher,
             memory,
             cores_per_slot: crate::cores_per_slot(options),
             programs,
@@ -112,58 +117,42 @@ impl Host {
     ) -> Result<(), Error> {
         let mut programs = program::take_from(&mut task)?;
         let table = programs.pop().ok_or(Error::NoProgram)?;
-        let common = self.unpacked(&table, cx)?;
+        let in_use = self.in_use(&table, cx);
+        let turn = in_use.turns.take(cx);
+        let own = self.unpacked(&in_use, &table, cx)?;
         // These stay unpacked for as long as any descendant runs, since a table may have paths that lead into them.
         programs.extend(earlier.cloned());
-        programs.retain(|_| common.python.is_some());
-        let copies: Vec<_> =
-            programs.iter().map(|it| self.unpacked(it, cx)).collect::<Result<_, _>>()?;
-        earlier.and(copies.last()).map_or(Ok(()), |it| common.take_over(&mut task, it))?;
-        let witnesses =
-            Vec::from_iter(copies.iter().map(|it| Witness::from_now_on(&it.copy.placeholders)));
-        programs.push(table.clone());
-        let all = || copies.iter().chain([&common]);
+        let unpack = |it| self.unpacked(&self.in_use(it, cx), it, cx);
+        let copies: Vec<_> = programs.iter().map(unpack).collect::<Result<_, _>>()?;
+        earlier.and(copies.last()).map_or(Ok(()), |it| own.take_over(&mut task, it))?;
+        programs.push(table);
+        let all = || copies.iter().chain([&own]);
+        let witnesses = Vec::from_iter(all().map(|it| Witness::from_now_on(&it.copy.watch)));
         let names = all().filter_map(|it| it.name()).collect();
-        let respelt = all().filter(|_| copies.first().unwrap_or(&common).has_clients_keys);
+        let respelt = all().filter(|_| copies.first().unwrap_or(&own).has_clients_keys);
         let prefixes = respelt.filter_map(|it| it.prefix.clone()).collect();
         let first_launch = copies.first().and_then(|it| it.python.clone());
         let programs = Lineage { tables: programs, names, prefixes, first_launch };
-        let result = match common.is_spoilt() {
-            false => self.run_in(&common, task, &programs, cx),
-            true => self.run_in_spare(&common, task, &programs, cx),
-        };
-        let result = result.and_then(|()| {
-            witnesses.iter().try_for_each(Witness::ensure_unmisled).inspect_err(|it| it.excuse(cx))
-        });
-        if result.is_err() && common.has_lost_its_files() {
-            cx.excuse();
-            // Otherwise its next task would find the same copy under that name.
-            if common.python.is_some() {
-                common.copy.folder.discard();
+        let result = self.run_in(&own, task, &programs, cx);
+        // The process has answered for its own copy. But a run that was misled may also fail in any way.
+        let unasked = &witnesses[..witnesses.len() - usize::from(result.is_ok())];
+        let Err(cause) = unasked.iter().try_for_each(Witness::ensure_unmisled) else {
+            if result.is_err() && own.has_lost_its_disk() {
+                cx.excuse();
+                own.copy.folder.discard();
+                in_use.unpacked.lock().take_if(|it| Arc::ptr_eq(it, &own));
             }
-            self.programs.lock().remove(&(cx.worker(), table.account()));
-        }
-        result
-    }
-
-    fn run_in_spare(
-        &self,
-        common: &Unpacked,
-        task: DynamicTask,
-        programs: &Lineage,
-        cx: &mut Context,
-    ) -> Result<(), Error> {
-        let spare = std::iter::from_fn(|| common.spares.lock().pop()).find(|it| !it.is_spoilt());
-        let table = programs.tables.last().ok_or(Error::NoProgram)?;
-        let unpack = || self.unpack_table(&cx.map_here(table)?, Some(common), cx);
-        let own = spare.map_or_else(unpack, Ok)?;
-        let result = self.run_in(&own, task, programs, cx);
-        if result.is_err() && own.has_lost_its_files() {
+            return result;
+        };
+        if let Error::LeftBehind(name) | Error::Damaged(name) = &cause
+            && !in_use.turns.is_to_blame(turn, own.copy.folder.path(), cx)
+        {
             cx.excuse();
-        } else if !own.is_spoilt() {
-            common.spares.lock().push(own);
+            return Err(Error::Voided(name.clone()));
         }
-        result
+        cause.excuse(cx);
+        let Err(Error::Reported(text)) = result else { return Err(cause) };
+        Err(Error::Reported(format!("{cause}\n{text}")))
     }
 
     fn run_in(
@@ -194,7 +183,7 @@ impl Host {
             // Ending a process takes a while, which the other slots need not wait for.
             drop((idle, oldest));
         }
-        result.map_err(|error| program.explain(error))
+        result
     }
 
     fn start_prover(
@@ -214,8 +203,8 @@ impl Host {
 
     fn take_idle(&self, program: &Arc<Unpacked>, slots: u32) -> Option<Process> {
         // First, so that a new process finds their memory free.
-        let spent =
-            Vec::from_iter(self.idle.lock().extract_if(.., |it| it.process.spent_at.is_some()));
+        let is_spent = |it: &mut Idle| it.process.spent_at.is_some() || it.process.is_misled();
+        let spent = Vec::from_iter(self.idle.lock().extract_if(.., is_spent));
         drop(spent);
         let mut idle = self.idle.lock();
         let latest = idle.iter().rposition(|it| {
@@ -226,61 +215,50 @@ impl Host {
         Some(idle.remove(latest).process)
     }
 
-    fn unpacked(&self, table: &TableRef, cx: &mut Context) -> Result<Arc<Unpacked>, Error> {
-        let in_use =
-            self.programs.lock().entry((cx.worker(), table.account())).or_default().clone();
-        if let Some(damaged) = in_use.lock().take_if(|it| it.copy.placeholders.has_loss()) {
-            damaged.copy.folder.discard();
-        }
-        if let Some(program) = &*in_use.lock() {
+    fn in_use(&self, table: &TableRef, cx: &Context) -> Arc<InUse> {
+        self.programs.lock().entry((cx.worker(), table.account())).or_default().clone()
+    }
+
+    fn unpacked(
+        &self,
+        in_use: &InUse,
+        table: &TableRef,
+        cx: &mut Context,
+    ) -> Result<Arc<Unpacked>, Error> {
+        in_use.forget_if_spoilt();
+        if let Some(program) = &*in_use.unpacked.lock() {
             *program.used_at.lock() = Instant::now();
             return Ok(program.clone());
         }
         // Without the lock: while this waits, its slot may go to a task that then needs that.
         let bytes = cx.map_here(table)?;
-        let mut in_use = in_use.lock();
-        if let Some(program) = &*in_use {
+        let mut unpacked = in_use.unpacked.lock();
+        if let Some(program) = &*unpacked {
             return Ok(program.clone());
         }
-        Ok(in_use.insert(self.unpack_table(&bytes, None, cx)?).clone())
-    }
-
-    /// Makes the program's common copy, or else a spare one for that.
-    fn unpack_table(
-        &self,
-        bytes: &[u8],
-        common: Option<&Unpacked>,
-        cx: &mut Context,
-    ) -> Result<Arc<Unpacked>, Error> {
-        let (program, mut path) = saved::decode(bytes)?;
-        let folder = if program.is_python() {
-            if common.is_some() {
-                path.set_file_name(Name::random().as_ref());
-            }
-            self.places.lock().extend(path.parent().map(PathBuf::from));
-            Scratch::shared(&path)
-        } else {
-            path = self.folder.clone();
-            Scratch::new_in(&path)
+        let (program, folder) = saved::decode(&bytes)?;
+        let made = match self.unpack(program, &folder, in_use.writes.load(Ordering::SeqCst)) {
+            Ok(made) => made.ok_or(Error::Crowded),
+            Err(cause) => Err(Error::Unpack { folder, cause }),
         };
-        folder.and_then(|it| self.unpack(program, it, common)).map(Arc::new).map_err(|cause| {
-            cx.excuse();
-            Error::Unpack { folder: path, cause }
-        })
+        Ok(unpacked.insert(Arc::new(made.inspect_err(|_| cx.excuse())?)).clone())
     }
 
-    fn unpack(
-        &self,
-        program: Program,
-        folder: Scratch,
-        common: Option<&Unpacked>,
-    ) -> io::Result<Unpacked> {
-        let copy = Copy::of(&program, folder)?;
+    fn watcher(&self) -> io::Result<Arc<Watcher>> {
+        let mut watcher = self.watcher.lock();
+        let started = watcher.clone().map_or_else(Watcher::start, Ok);
+        Ok(watcher.insert(started.map_err(watch::explain_limits)?).clone())
+    }
+
+    /// Gives none as [`Copy::of`] does.
+    fn unpack(&self, program: Program, path: &Path, writes: bool) -> io::Result<Option<Unpacked>> {
+        self.places.lock().extend(path.parent().map(PathBuf::from));
+        let Some(copy) = Copy::of(&program, Scratch::shared(path)?, self.watcher()?, writes)?
+        else {
+            return Ok(None);
+        };
         let folders = program.folders().into_iter().filter(|it| program.has(it));
-        let (folder, folders) = (&copy.folder, folders.map(PathBuf::from).collect());
-        let mut witnesses = vec![Witness::always(&copy.placeholders)];
-        // A path in a table still leads into the common copy.
-        witnesses.extend(common.map(|it| Witness::from_now_on(&it.copy.placeholders)));
+        let folders = folders.map(PathBuf::from).collect();
         let mut command: Vec<OsString> = Vec::new();
         let is_own = program.is_python();
         let python = is_own.then(|| program.launch());
@@ -294,7 +272,7 @@ impl Host {
                 let is_shipped = words[0].contains('/');
                 command.extend(words.into_iter().map(Into::into));
                 if is_shipped {
-                    command[0] = folder.path().join(&command[0]).into();
+                    command[0] = copy.top.join(&command[0]).into();
                 }
             }
             Start::Python(modules) => {
@@ -307,13 +285,13 @@ impl Host {
             variables: Vec::new(),
             memory: self.memory,
             cores_per_slot: self.cores_per_slot,
-            folder: Some(folder.path().into()),
-            witnesses,
-            alias: common.and_then(Unpacked::name).zip(Name::at(folder.path())),
+            // Python enters the files by itself.
+            folder: Some(if is_own { path.into() } else { copy.top.clone() }),
+            watch: Some(copy.watch.clone()),
             is_own,
         };
-        let (used_at, spares) = (Mutex::new(Instant::now()), Mutex::default());
-        Ok(Unpacked {
+        let used_at = Mutex::new(Instant::now());
+        Ok(Some(Unpacked {
             launch,
             python,
             prefix,
@@ -321,9 +299,8 @@ impl Host {
             starts,
             used_at,
             folders,
-            spares,
             copy,
-        })
+        }))
     }
 
     fn tidy(&self) {
@@ -333,37 +310,45 @@ impl Host {
             it.process.has_exited()
                 || it.process.is_due_to_end()
                 || is_unused(&it.program)
-                || it.program.is_spoilt()
+                || it.process.is_misled()
                 || (it.process.tidy() && it.since.elapsed() > UNUSED_FOR)
         };
         let mut idle = self.idle.lock();
         let ending: Vec<_> = idle.extract_if(.., ends).collect();
         drop((idle, ending));
         // Whoever else has one of these is about to run a task, is running one, or is an idle prover.
-        let is_over = |in_use: &InUse| {
+        let is_over = |in_use: &Arc<InUse>| {
             let is_unused =
                 |program: &Arc<_>| Arc::strong_count(program) == 1 && is_unused(program);
-            Arc::strong_count(in_use) == 1 && in_use.lock().as_ref().is_none_or(is_unused)
+            Arc::strong_count(in_use) == 1 && in_use.unpacked.lock().as_ref().is_none_or(is_unused)
         };
         let over: Vec<_> = self.programs.lock().extract_if(|_, it| is_over(it)).collect();
         drop(over);
+        let others = Vec::from_iter(self.programs.lock().values().cloned());
+        others.into_iter().for_each(|it| it.forget_if_spoilt());
         self.parents.tidy(UNUSED_FOR);
         self.mended.tidy(UNUSED_FOR);
-        Scratch::touch_all();
         let places = self.places.lock().clone();
         places.iter().for_each(|it| Scratch::remove_left_over(it));
     }
 }
 
+impl InUse {
+    fn forget_if_spoilt(&self) {
+        let Some(spoilt) = self.unpacked.lock().take_if(|it| it.copy.watch.is_spoilt()) else {
+            return;
+        };
+        self.writes.fetch_or(spoilt.copy.watch.has_grown(), Ordering::SeqCst);
+        // A crowded copy keeps its name until each worker has ended its provers, or those would write in the next copy.
+        if spoilt.copy.watch.is_damaged() {
+            spoilt.copy.folder.discard();
+        }
+    }
+}
+
 impl Unpacked {
-    /// Only a Python program's copy has one.
     fn name(&self) -> Option<Name> {
         Name::at(self.copy.folder.path())
-    }
-
-    /// Whether no run in it can count any more.
-    fn is_spoilt(&self) -> bool {
-        self.launch.witnesses.iter().any(Witness::has_objection)
     }
 
     /// Fits a task to this program that the job's `earlier` one has spawned.
@@ -389,24 +374,12 @@ impl Unpacked {
         Ok(())
     }
 
-    /// A run that has used a placeholder may fail in any way, and only the worker knows the cause.
-    fn explain(&self, error: Error) -> Error {
-        match (self.launch.witnesses.iter().try_for_each(Witness::ensure_unmisled), error) {
-            (Err(cause), Error::Reported(text)) => Error::Reported(format!("{cause}\n{text}")),
-            (Err(error), _) | (Ok(()), error) => error,
-        }
-    }
-
-    /// Whether their disk has failed or their folder was removed, for which no task is to blame.
-    fn has_lost_its_files(&self) -> bool {
-        // Beside the copy, since a file that comes and goes in it would count as a loss.
-        let error = self.copy.folder.path().parent().and_then(|it| tempfile::tempfile_in(it).err());
-        let is_broken = error.is_some_and(|error| {
+    /// Whether its disk has failed, for which no task is to blame.
+    fn has_lost_its_disk(&self) -> bool {
+        let error = tempfile::tempfile_in(self.copy.folder.path()).err();
+        error.is_some_and(|error| {
             matches!(error.raw_os_error(), Some(libc::EIO | libc::EROFS | libc::ESTALE))
-        });
-        is_broken
-            || self.copy.placeholders.has_loss()
-            || self.copy.folder.path().try_exists().is_ok_and(|exists| !exists)
+        })
     }
 
     /// Whether it failed to start because of the command that came with it. Any other reason, such
@@ -428,7 +401,8 @@ impl Unpacked {
 fn a_shortage_is_no_fault_of_a_program() {
     let host = Host::start(None, &WorkerOptions::new(allback::ClientOptions::new([""]))).unwrap();
     let program = Program::new(Start::Command(vec!["./prover".into()]));
-    let program = host.unpack(program, Scratch::new_in(&host.folder).unwrap(), None).unwrap();
+    let program =
+        host.unpack(program, &copy::place().join(Name::random()), false).unwrap().unwrap();
     let is_blamed = |number| program.is_to_blame_for(&io::Error::from_raw_os_error(number));
     assert_eq!([libc::EAGAIN, libc::ENOMEM, libc::EMFILE].map(is_blamed), [false; 3]);
     assert_eq!([libc::ENOEXEC, libc::ENOENT].map(is_blamed), [true; 2]);

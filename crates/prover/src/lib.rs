@@ -17,7 +17,11 @@
 //!  host       running tasks there, and removing what is no longer used
 //!  mending    a new program for a job that runs
 //!  scratch    the folders for that
-//!  placeholders  noticing that a task has used what has stayed behind
+//!  watch      noticing that a copy has been changed, or what has stayed behind has been used
+//!  watcher    inotify, for that
+//!  wire       the same for a path through a link
+//!  turns      finding out which task has done so
+//!  writers    keeping two workers' provers from writing in one copy
 //!  installed  the provers that a worker was started with
 //!  run        one task's conversation, turned into calls on its `Context`
 //!  message    what a prover can say
@@ -45,7 +49,6 @@ mod output;
 mod own_folder;
 mod pem;
 mod pipeline;
-mod placeholders;
 mod process;
 mod program;
 #[doc(hidden)]
@@ -55,6 +58,11 @@ mod saved;
 mod scratch;
 mod stand_in;
 mod stderr;
+mod turns;
+mod watch;
+mod watcher;
+mod wire;
+mod writers;
 
 use std::ffi::OsString;
 use std::io;
@@ -99,8 +107,7 @@ pub fn run_within(
         memory,
         cores_per_slot,
         folder: None,
-        witnesses: Vec::new(),
-        alias: None,
+        watch: None,
         is_own: false,
     };
     let worker = for_provers(
@@ -131,8 +138,7 @@ pub fn add_python(
         memory,
         cores_per_slot,
         folder: None,
-        witnesses: Vec::new(),
-        alias: None,
+        watch: None,
         is_own: true,
     };
     let starts = Starts::at_once(Starts::most_for(options));
@@ -247,7 +253,7 @@ pub enum Error {
         outline::MAX_NAMES, .0.display(), .0.with_file_name(outline::IGNORE).display()
     )]
     TooManyNames(PathBuf),
-    /// A shipped task, or another of its job that ran at the same time, has used this placeholder.
+    /// A shipped task has used this placeholder.
     #[error(
         "{0} has not travelled with the job, and a task has looked there. Name it in `Client(data=[...])`, \
          put it under a visible name in the folder of `--program`, or use an absolute path that the workers have"
@@ -259,9 +265,22 @@ pub enum Error {
     /// A program is in this format, which only a later release can read.
     #[error("the job's program is in format {0}, which needs a later release of allback")]
     LaterFormat(u8),
-    /// Something has deleted a part of the worker's copy of a program. The task runs again, in a new copy.
-    #[error("this worker's copy of the job's files has been damaged")]
-    LostFiles,
+    /// A shipped task has written or deleted this in the copy of its program.
+    #[error(
+        "{0} was written or deleted while the task ran, but a job's files are read-only. Write to an absolute \
+         path or a temporary folder, and do not ship an earlier run's output"
+    )]
+    Damaged(String),
+    /// Something has used this placeholder or changed this file during a run. The task runs again.
+    #[error(
+        "the run does not count, since something on its machine has opened or changed {0} in the job's copy"
+    )]
+    Voided(String),
+    /// Several workers of a machine cannot share a copy that a prover writes in. The task runs again.
+    #[error(
+        "the prover writes in its folder, so only one worker of each machine runs it. Have it write in a temporary folder"
+    )]
+    Crowded,
     /// The worker's disk is full or failing. The task runs again.
     #[error("cannot write the prover's files in {}: {cause}", folder.display())]
     Unpack {
@@ -327,7 +346,7 @@ impl Error {
             Error::Ended { killer: Killer::Unknown, .. } => cx.excused_runs() < DOUBTFUL_KILLS,
             Error::Worker(allback::Error::Cancelled)
             | Error::Ended { killer: Killer::Outsider, .. }
-            | Error::LostFiles
+            | Error::Crowded
             | Error::Unfit(_) => true,
             _ => false,
         };

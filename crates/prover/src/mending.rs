@@ -85,7 +85,7 @@ impl Mended {
 /// The programs that a task's ancestors have run in, and then its own.
 pub(crate) struct Lineage {
     pub tables: Vec<TableRef>,
-    /// Those of their copies, if they are in Python.
+    /// Those of their copies.
     pub names: Vec<Name>,
     /// What each of those puts before the client's paths. There are none if an earlier release has submitted the job,
     /// whose bank may already have keys with them.

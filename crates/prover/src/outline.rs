@@ -1,5 +1,5 @@
 //! The **outline** of what stays behind: the sizes of its files and the names in its folders. A worker makes
-//! [placeholders](crate::placeholders) of that.
+//! [placeholders](crate::watch) of that.
 //!
 //! It has every ordinary name of the user's project, or else the program is refused. Relative paths reach all of the
 //! submitter's machine, so of the rest it has only the nearest names, and a task fails that goes past those.
@@ -11,8 +11,8 @@ use std::path::{Path, PathBuf};
 
 use crate::Error;
 use crate::gather::{is_executable, is_hidden, is_home, list, may_travel};
-use crate::placeholders::is_placeholder;
 use crate::program::{File, Kind, Program};
+use crate::watch::is_placeholder;
 
 /// The most ordinary names in folders that stay behind. Each costs a worker about 25 µs for each job.
 pub(crate) const MAX_NAMES: usize = 50_000;

@@ -1,5 +1,5 @@
-//! A shipped prover's folder has another path on each worker, and does not outlast that. So in what the prover passes
-//! on, one text stands for it, and whichever prover gets that finds its own folder there.
+//! A shipped prover's folder does not outlast its program, and the next job or a new program has another. So in what the
+//! prover passes on, one text stands for it, and whichever prover gets that finds its own folder there.
 
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;

@@ -27,15 +27,14 @@ use rustix::net::{
 };
 
 use crate::child::Child;
-use crate::copy::Name;
 use crate::message::{self, Problem, Types};
 use crate::pipeline::Pipeline;
-use crate::placeholders::Witness;
 use crate::python::parent::Parent;
 use crate::python::serve::Link;
 use crate::python::wire::GREETING;
 use crate::stand_in::StandIn;
 use crate::stderr::Stderr;
+use crate::watch::{Watch, Witness};
 use crate::{Error, Killer, family};
 
 /// How often a task that waits on its prover looks whether it is still wanted.
@@ -64,10 +63,8 @@ pub(crate) struct Launch {
     pub cores_per_slot: u32,
     /// Where its files are, if it came with its job.
     pub folder: Option<PathBuf>,
-    /// One for each copy of its files that it may look into.
-    pub witnesses: Vec<Witness>,
-    /// If it runs in a spare copy: the name of the common one, and that of its own.
-    pub alias: Option<(Name, Name)>,
+    /// That on the copy of its files.
+    pub watch: Option<Arc<Watch>>,
     /// Whether it is this machine's Python, with this project's package.
     pub is_own: bool,
 }
@@ -108,7 +105,7 @@ pub(crate) struct Process {
     stand_ins: Vec<StandIn>,
     /// Where its relative paths start.
     pub folder: PathBuf,
-    witnesses: Vec<Witness>,
+    witness: Option<Witness>,
     /// Whether it has said anything about its task.
     pub has_spoken: bool,
     /// When a run in Python has failed in it. It then gets no more tasks, or a retry would see what that run has left
@@ -198,8 +195,7 @@ impl Process {
         let line =
             line.map_err(|error| if launch.is_own { error.before_greeting() } else { error })?;
         if line == GREETING.as_bytes() {
-            let (link, mut types) =
-                Link::open(&mut process, launch.alias.clone(), began, &is_cancelled)?;
+            let (link, mut types) = Link::open(&mut process, began, &is_cancelled)?;
             (process.link, process.types) = (Some(Box::new(link)), types.iter().cloned().collect());
             types.retain(|(name, shape)| process.types[name] != *shape);
             process.earlier_types = types;
@@ -369,6 +365,7 @@ impl Process {
         let stirrings = watch(&input, &output).map_err(cannot)?;
         let (mut stderr, their_stderr) = Stderr::listen().map_err(cannot)?;
         let streams = [their_input.into(), their_output.into(), their_stderr.into()];
+        let witness = launch.watch.as_ref().map(Witness::from_now_on);
         let child = start(streams, &mut stderr)?;
         let (output, looked_at) = (BufReader::new(output), Instant::now());
         Ok(Process {
@@ -390,7 +387,7 @@ impl Process {
             lent: Vec::new(),
             stand_ins: Vec::new(),
             folder: launch.folder.clone().unwrap_or_default(),
-            witnesses: launch.witnesses.clone(),
+            witness,
             has_spoken: false,
             spent_at: None,
             earlier_types: Vec::new(),
@@ -444,9 +441,14 @@ impl Process {
         exceeded.map_or(Ok(()), |most| Err(Error::OutOfMemory(most)))
     }
 
-    /// Fails if it may have seen a placeholder. That is to be asked after it has spoken, and before it is believed.
+    /// Fails if it may have seen a placeholder or a changed file. That is to be asked after it has spoken, and before it is believed.
     pub fn ensure_unmisled(&self) -> Result<(), Error> {
-        self.witnesses.iter().try_for_each(Witness::ensure_unmisled)
+        self.witness.iter().try_for_each(Witness::ensure_unmisled)
+    }
+
+    /// Whether it is known that nothing which it says can count any more.
+    pub fn is_misled(&self) -> bool {
+        self.witness.as_ref().is_some_and(Witness::has_objection)
     }
 
     /// Whether it is spent, and has had a moment for its last words.

@@ -295,7 +295,6 @@ mod tests {
 
     use super::*;
     use crate::saved;
-    use crate::scratch::set_modes;
 
     fn folder_with(files: &[(&str, &str)]) -> tempfile::TempDir {
         let folder = tempfile::tempdir().unwrap();
@@ -327,7 +326,6 @@ mod tests {
         for (name, names) in [("logs", 1), ("out/proofs", 0)] {
             assert_eq!(fs::read_dir(there.path().join("files").join(name)).unwrap().count(), names);
         }
-        set_modes(there.path(), &|_| 0o700).unwrap();
     }
 
     #[test]

@@ -252,8 +252,8 @@ impl Conversation<'_> {
             Some(path) => (path, None),
             None => {
                 // A program's folder is removed even if this worker is killed.
-                let folder =
-                    self.program.map_or_else(env::temp_dir, |_| self.process.folder.clone());
+                let beside_files = self.program.and(self.process.folder.parent());
+                let folder = beside_files.map_or_else(env::temp_dir, PathBuf::from);
                 self.copy(index, &bytes, &folder).map_err(|cause| {
                     cx.excuse();
                     Error::Unpack { folder, cause }

@@ -23,7 +23,7 @@ const LACKS_NAMES: &str = ".allback-lacks-names";
 
 #[derive(Serialize, Deserialize)]
 struct Header {
-    /// Where every machine unpacks it, if it is in Python.
+    /// Where every machine unpacks it.
     folder: PathBuf,
     /// When each file was last changed, in the order of their names.
     times: Vec<Option<SystemTime>>,
@@ -37,7 +37,7 @@ pub(crate) fn encode(program: &Program) -> postcard::Result<Vec<u8>> {
     postcard::to_io(&(header, program), [MAGIC, &[FORMAT]].concat())
 }
 
-/// The program, and the folder in which every machine unpacks it if it is in Python.
+/// The program, and the folder in which every machine unpacks it.
 pub(crate) fn decode(bytes: &[u8]) -> Result<(Program, PathBuf), Error> {
     let (program, folder) = match bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first) {
         Some((&FORMAT, rest)) => {

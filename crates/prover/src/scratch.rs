@@ -4,7 +4,7 @@ use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 use std::{io, process, thread};
 
 use parking_lot::Mutex;
@@ -14,8 +14,6 @@ use rustix::fs::{StatVfsMountFlags, fstatvfs};
 pub const FOLDER_PREFIX: &str = "allback-program-";
 /// A folder that is younger than this may not be locked yet.
 const NEW_FOR: Duration = Duration::from_secs(15);
-/// Another machine's folder is left over once it has not been [touched](Scratch::touch_all) for so long.
-const UNTOUCHED_FOR: Duration = Duration::from_secs(24 * 3600);
 
 /// In a worker: its process, and all of its folders.
 static OF_WORKER: OnceLock<(u32, Mutex<Vec<Weak<Held>>>)> = OnceLock::new();
@@ -30,18 +28,6 @@ struct Held {
 }
 
 impl Scratch {
-    /// One that no other worker uses. Other machines may see `place` too.
-    pub fn new_in(place: &Path) -> io::Result<Scratch> {
-        fs::create_dir_all(place)?;
-        let (mut builder, prefix) = (tempfile::Builder::new(), own_prefix(place));
-        builder.prefix(&prefix).permissions(Permissions::from_mode(0o700));
-        let path = builder.tempdir_in(place)?.keep();
-        let lock = open_folder(&path)?;
-        // Where there are no locks, nobody can take one in order to remove the folder either.
-        _ = lock.try_lock_shared();
-        Ok(Scratch::hold(Held { path, lock }))
-    }
-
     /// The one at `path`, on a local disk. It is empty unless another worker has it.
     pub fn shared(path: &Path) -> io::Result<Scratch> {
         path.parent().map_or(Ok(()), fs::create_dir_all)?;
@@ -97,20 +83,12 @@ impl Scratch {
         }
     }
 
-    /// Shows other machines, which do not see this one's locks, that this worker's folders are in use.
-    pub fn touch_all() {
-        of_worker().iter().for_each(|it| _ = it.lock.set_modified(SystemTime::now()));
-    }
-
     /// Removes those in `place` whose workers are gone.
     pub fn remove_left_over(place: &Path) {
-        let own = own_prefix(place);
         for entry in fs::read_dir(place).into_iter().flatten().flatten() {
             let name = entry.file_name().to_string_lossy().into_owned();
             if name.starts_with(FOLDER_PREFIX) {
-                let is_foreign = name.contains(MACHINE_MARK) && !name.starts_with(&own);
-                let age = if is_foreign { UNTOUCHED_FOR } else { NEW_FOR };
-                _ = remove_if_left_over(&entry.path(), age);
+                _ = remove_if_left_over(&entry.path(), NEW_FOR);
             }
         }
     }
@@ -168,31 +146,20 @@ fn of_worker() -> Vec<Arc<Held>> {
     own.map_or(Vec::new(), |(_, all)| all.lock().iter().filter_map(Weak::upgrade).collect())
 }
 
-const MACHINE_MARK: &str = "on-";
-
-/// How the names of unshared folders begin whose locks hold here. NFS keeps a lock on a folder to its own machine.
-fn own_prefix(place: &Path) -> String {
-    let boot = fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
-    let mount = place.metadata().map_or(0, |it| it.dev());
-    let hash = blake3::hash(&[&boot[..], &mount.to_le_bytes()].concat());
-    format!("{FOLDER_PREFIX}{MACHINE_MARK}{}-", &hash.to_hex()[..10])
-}
-
 /// Even if it has been made read-only.
 pub(crate) fn remove_all(folder: &Path) -> io::Result<()> {
-    set_modes(folder, &|_| 0o700).and_then(|()| fs::remove_dir_all(folder))
+    open_up(folder).and_then(|()| fs::remove_dir_all(folder))
 }
 
-/// Gives a folder and all those in it the modes that `mode` has for them.
-pub(crate) fn set_modes(folder: &Path, mode: &dyn Fn(&Path) -> u32) -> io::Result<()> {
+fn open_up(folder: &Path) -> io::Result<()> {
     fs::set_permissions(folder, Permissions::from_mode(0o700))?;
     for entry in fs::read_dir(folder)? {
         let entry = entry?;
         if entry.file_type()?.is_dir() {
-            set_modes(&entry.path(), mode)?;
+            open_up(&entry.path())?;
         }
     }
-    fs::set_permissions(folder, Permissions::from_mode(mode(folder)))
+    Ok(())
 }
 
 fn open_folder(path: &Path) -> io::Result<File> {
@@ -247,19 +214,4 @@ fn another_users_folder_is_neither_used_nor_removed() {
         remove_if_left_over(&path, Duration::ZERO).unwrap();
     }
     assert!(path.join("planted").exists());
-}
-
-#[test]
-fn a_folder_that_another_machine_has_lately_touched_is_not_left_over() {
-    let place = tempfile::tempdir().unwrap();
-    let make = |prefix: String| {
-        let path = place.path().join(prefix + "copy");
-        fs::create_dir(&path).unwrap();
-        open_folder(&path).unwrap().set_modified(SystemTime::now() - 4 * NEW_FOR).unwrap();
-        path
-    };
-    let paths =
-        [own_prefix(place.path()), format!("{FOLDER_PREFIX}{MACHINE_MARK}other-")].map(make);
-    Scratch::remove_left_over(place.path());
-    assert_eq!(paths.map(|it| it.exists()), [false, true]);
 }

@@ -36,6 +36,7 @@ fn write_tree(turn: &Turn, weight: u32) -> PathBuf {
 
 pub fn ship(up: &Up, words: &str, program: &Path, command: &[&str]) -> Ran {
     let mut submit = up.command(&format!("submit {words}"));
+    submit.env("ALLBACK_PROGRAM_DIR", up.dir.join("programs"));
     run(submit.arg("--program").arg(program).arg("--").args(command))
 }
 
@@ -154,9 +155,10 @@ fn fail_a_program_s_disk(turn: &Turn) {
          touch note && echo $id done || echo $id 'error : cannot write'\ndone\n"
     );
     fs::write(&program, script).unwrap();
-    let worker = format!("exec {ALLBACK} worker --allow-programs --cache-dir {dir}");
-    let up = Up::with_program(turn, "--workers 1 --banks 1", &["sh", "-c", &worker]);
-    assert_eq!(ship(&up, "job write 0", &program, &["sh", "write.sh"]).code, Some(0));
+    let up = Up::new(turn, "--allow-programs --workers 1 --banks 1");
+    let mut submit = up.command("submit job write 0");
+    submit.env("ALLBACK_PROGRAM_DIR", &disk).arg("--program").arg(&program);
+    assert_eq!(run(submit.args(["--", "sh", "write.sh"])).code, Some(0));
     let job = up.client().job("job").unwrap();
     eventually("it is said to be hindered", || {
         let status = up.run("status job --json").json();

@@ -86,8 +86,7 @@ impl Parent {
             memory: None,
             cores_per_slot: settings.cores_per_slot,
             folder: Some("/".into()),
-            witnesses: Vec::new(),
-            alias: None,
+            watch: None,
             is_own: true,
         };
         let ((sender, started), (_thread, dropped)) = (mpsc::channel(), mpsc::channel());

@@ -17,8 +17,6 @@ use rustix::thread::futex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::copy::Name;
-
 /// A power of two, so that positions may wrap. A longer message goes through in pieces.
 const RING_BYTES: usize = 256 << 10;
 const HEADER_BYTES: usize = size_of::<[Side; 2]>();
@@ -60,8 +58,6 @@ pub struct End {
     unread: Vec<u8>,
     read_bytes: usize,
     scratch: Vec<u8>,
-    /// A copy's name on this side, and the name of the one that the other side has in its place.
-    pub(crate) alias: Option<(Name, Name)>,
 }
 
 impl End {
@@ -87,9 +83,6 @@ impl End {
         // This may send the end of an earlier message, for which the other side is waiting.
         let was_behind = !self.unsent.is_empty();
         postcard::to_io(message, &mut self.scratch).expect("every message can be encoded");
-        if let Some((ours, theirs)) = &self.alias {
-            ours.replace(theirs, &mut self.scratch);
-        }
         self.unsent.extend(&self.scratch.len().to_ne_bytes());
         self.unsent.extend(&self.scratch);
         self.scratch.clear();
@@ -122,10 +115,7 @@ impl End {
         }
         let Some(len) = self.next_message().map(<[u8]>::len) else { return Ok(None) };
         self.read_bytes += size_of::<usize>() + len;
-        let bytes = &mut self.unread[self.read_bytes - len..self.read_bytes];
-        if let Some((ours, theirs)) = &self.alias {
-            theirs.replace(ours, bytes);
-        }
+        let bytes = &self.unread[self.read_bytes - len..self.read_bytes];
         postcard::from_bytes(bytes).map(Some)
     }
 
@@ -135,7 +125,7 @@ impl End {
             return Err(io::ErrorKind::InvalidData.into());
         }
         let (unsent, unread, scratch) = Default::default();
-        Ok(End { bell: Bell { memory, side }, unsent, unread, read_bytes: 0, scratch, alias: None })
+        Ok(End { bell: Bell { memory, side }, unsent, unread, read_bytes: 0, scratch })
     }
 
     fn next_message(&self) -> Option<&[u8]> {

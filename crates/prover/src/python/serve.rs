@@ -18,7 +18,6 @@ use super::wire::{
     Call, Child, Closing, Exception, FOREIGN, Fault, Given, Method, Notice, Number, Output,
     Request, Source, Table, Task, complete,
 };
-use crate::copy::Name;
 use crate::mending::Lineage;
 use crate::process::{IsCancelled, Process, breach};
 use crate::{Error, mending, program};
@@ -50,14 +49,12 @@ impl Link {
     /// Answers the greeting of a process that was `started` then, and waits until it has loaded its tasks.
     pub fn open(
         process: &mut Process,
-        alias: Option<(Name, Name)>,
         started: Instant,
         is_cancelled: IsCancelled,
     ) -> Result<(Link, Vec<(String, String)>), Error> {
         let end =
             End::create().and_then(|(end, file)| process.send_files(&[file.as_fd()]).map(|()| end));
-        let mut end = end.map_err(|cause| Error::Unfit(cause.to_string()))?;
-        end.alias = alias;
+        let end = end.map_err(|cause| Error::Unfit(cause.to_string()))?;
         let mut link = Link { end, grace: Duration::ZERO, held: Held::default() };
         loop {
             match link.hear(process, is_cancelled)? {

@@ -1,0 +1,349 @@
+//! The **watch** on a copy of a program. The kernel tells whether any process has changed the copy, or has used a
+//! **placeholder** for what has stayed behind. So no language or child program can be misled unnoticed.
+//!
+//! A placeholder is a sparse file or a folder, whose use inotify reports. Nothing reports a search for a name that a
+//! folder lacks, so each has all of its names. The outermost are links to the [wire](crate::wire).
+//! See journal/one-watch-for-a-copy.md and journal/placeholders.md.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant, SystemTime};
+use std::{fs, io, thread};
+
+use parking_lot::Mutex;
+use rustix::fs::inotify::{Event, ReadFlags, WatchFlags};
+
+use crate::Error;
+use crate::outline::IGNORE;
+use crate::program::{File, Kind, Program};
+use crate::watcher::Watcher;
+use crate::wire::{WIRES, Wire};
+use crate::writers::Writers;
+
+/// A file or folder that is a placeholder has this in its mode, so that our own code can keep away from it.
+pub(crate) const SIGN: u32 = libc::S_ISVTX;
+/// An empty folder beside a copy's files. No task has a reason to list it, and every walk from outside does.
+const PORCH: &str = "porch";
+/// A walk that lists no folder for so long has ended.
+const WALKS_PAUSE: Duration = Duration::from_millis(500);
+const CHANGES: WatchFlags = WatchFlags::CREATE
+    .union(WatchFlags::DELETE)
+    .union(WatchFlags::MOVE)
+    .union(WatchFlags::MODIFY)
+    .union(WatchFlags::CLOSE_WRITE);
+const UNKNOWN: &str = "a file or folder";
+
+/// One worker's watch. Each worker that shares the copy notices everything.
+pub(crate) struct Watch {
+    /// The folder that has the files.
+    top: PathBuf,
+    /// What comes before a name in an error.
+    origin: &'static Path,
+    seen: Arc<Seen>,
+    watcher: Arc<Watcher>,
+    watches: Vec<i32>,
+    links: Vec<PathBuf>,
+    wire: Option<Wire>,
+    /// Only a prover may add files.
+    writers: Option<Writers>,
+}
+
+#[derive(Default)]
+struct Seen {
+    uses: AtomicU64,
+    /// The placeholder that was used last, in words.
+    last: Mutex<String>,
+    /// What was changed first, in words.
+    damage: OnceLock<String>,
+    /// Whether a prover has added a file.
+    has_grown: AtomicBool,
+    walk: Mutex<Walk>,
+    is_walking: AtomicBool,
+}
+
+/// The listings of placeholders that have yet to be judged. If they come to each folder once, and to the [`PORCH`]
+/// too, they were a walk from outside, as by `du`. Anything else is a use.
+#[derive(Default)]
+struct Walk {
+    folders: usize,
+    /// By the order in which they are watched, so the outermost first. The porch has no name.
+    listed: BTreeMap<usize, Option<String>>,
+    listed_at: Option<Instant>,
+}
+
+/// The size of a file as it was unpacked, and its time if that has travelled.
+#[derive(Clone, Copy)]
+struct Stamp(u64, Option<SystemTime>);
+
+/// Says whether a copy can have misled a process since some moment.
+#[derive(Clone)]
+pub(crate) struct Witness {
+    watch: Arc<Watch>,
+    uses_before: u64,
+}
+
+impl Watch {
+    /// Watches the `program` that has been unpacked in `top`, which lies in `folder`. An error has `origin` before a name.
+    pub fn of(
+        program: &Program,
+        (folder, top): (&Path, &Path),
+        origin: &'static Path,
+        watcher: Arc<Watcher>,
+        writers: Option<Writers>,
+    ) -> io::Result<Watch> {
+        let (seen, watches, links, wire) = Default::default();
+        let mut watch =
+            Watch { top: top.into(), origin, seen, watcher, watches, links, wire, writers };
+        // Other workers' drafts come and go in it.
+        watch.add(folder, WatchFlags::MOVE_SELF, |_, _| {})?;
+        watch.for_changes(program)?;
+        fs::create_dir_all(folder.join(PORCH))?;
+        watch.for_listings(&folder.join(PORCH), None)?;
+        for (name, file) in &program.files {
+            let (path, shown) = (top.join(name), watch.shown(name));
+            // It may have been changed before this worker came to watch it.
+            if !is_as_unpacked(&path, Stamp::of(file)) {
+                watch.seen.note_damage(&shown);
+                break;
+            }
+            match file.kind {
+                Kind::LeftBehind | Kind::FileLeftBehind { .. } if path.is_symlink() => {
+                    watch.links.push(name.into())
+                }
+                Kind::FileLeftBehind { .. } => {
+                    watch.add(&path, WatchFlags::OPEN, move |seen, event| {
+                        if event.events().contains(ReadFlags::OPEN) {
+                            seen.note_use(&shown);
+                        }
+                    })?
+                }
+                Kind::FolderLeftBehind => watch.for_listings(&path, Some(shown))?,
+                _ => {}
+            }
+        }
+        if !watch.links.is_empty() {
+            let explain = |error| io::Error::other(format!("it needs a link in {WIRES}: {error}"));
+            watch.wire = Some(Wire::of(folder).map_err(explain)?);
+        }
+        Ok(watch)
+    }
+
+    /// Whether no run in this copy can count any more.
+    pub fn is_spoilt(&self) -> bool {
+        self.is_damaged() || self.is_crowded()
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.seen.damage.get().is_some()
+    }
+
+    /// Whether a prover has added a file, and another worker has had the copy too.
+    fn is_crowded(&self) -> bool {
+        self.has_grown() && self.writers.as_ref().is_some_and(|it| !it.claim())
+    }
+
+    pub fn has_grown(&self) -> bool {
+        self.seen.has_grown.load(SeqCst)
+    }
+
+    /// When this returns, each use and each change that came before the call has been noted.
+    fn catch_up(&self) {
+        self.watcher.catch_up();
+        while self.seen.is_walking.load(SeqCst) && !self.is_spoilt() {
+            thread::sleep(Duration::from_millis(2));
+            self.watcher.catch_up();
+            let mut walk = self.seen.walk.lock();
+            if walk.listed_at.is_some_and(|it| it.elapsed() > WALKS_PAUSE) {
+                self.seen.end_walk(&mut walk);
+            }
+        }
+        let note_use = || {
+            let about = |name: &PathBuf| self.top.join(name).symlink_metadata().ok();
+            let used_at = |name| about(name).map(|it| ((it.atime(), it.atime_nsec()), name));
+            let link = self.links.iter().filter_map(used_at).filter(|it| it.0.0 != 0).max();
+            self.seen.note_use(&link.map_or(UNKNOWN.into(), |it| self.shown(it.1)));
+        };
+        if self.wire.as_ref().is_some_and(|wire| wire.catch_up(note_use).is_err()) {
+            self.seen.note_damage(&format!("the job's link in {WIRES}"));
+        }
+    }
+
+    fn for_changes(&mut self, program: &Program) -> io::Result<()> {
+        type Entries = HashMap<OsString, Option<Stamp>>;
+        let folders = program.folders();
+        let mut entries = HashMap::<&Path, Entries>::new();
+        let files = program.files.iter().map(|(name, it)| (name.as_path(), Stamp::of(it)));
+        for (name, stamp) in folders.iter().map(|it| (*it, None)).chain(files) {
+            if let Some((folder, own)) = name.parent().zip(name.file_name()) {
+                entries.entry(folder).or_default().insert(own.into(), stamp);
+            }
+        }
+        let may_grow = self.writers.is_some();
+        folders.into_iter().try_for_each(|folder| {
+            let (path, shown) = (self.top.join(folder), self.origin.join(folder));
+            let entries = entries.remove(folder).unwrap_or_default();
+            self.add(&path.clone(), CHANGES | WatchFlags::MOVE_SELF, move |seen, event| {
+                let is_change = event.events().bits() & CHANGES.bits() != 0;
+                let Some(name) = event.file_name().filter(|_| is_change) else { return };
+                let name = OsStr::from_bytes(name.to_bytes());
+                match entries.get(name) {
+                    // SQLite opens for writing what it only reads. But a write to a mapping has no other event.
+                    Some(&stamp)
+                        if event.events().contains(ReadFlags::CLOSE_WRITE)
+                            && is_as_unpacked(&path.join(name), stamp) => {}
+                    // Python's bytecode is no part of a program, and comes and goes by itself.
+                    None if name == "__pycache__" => {}
+                    None if may_grow => seen.has_grown.store(true, SeqCst),
+                    _ => seen.note_damage(&shown.join(name).display().to_string()),
+                }
+            })
+        })
+    }
+
+    fn for_listings(&mut self, path: &Path, shown: Option<String>) -> io::Result<()> {
+        let mut walk = self.seen.walk.lock();
+        let (number, mut is_newly_open) = (walk.folders, false);
+        walk.folders += 1;
+        drop(walk);
+        // One listing has several accesses, and a walk also opens folders just to climb back.
+        self.add(path, WatchFlags::OPEN | WatchFlags::ACCESS, move |seen, event| {
+            // One with a name is about something in the folder, which may have travelled.
+            if event.file_name().is_some() {
+            } else if event.events().contains(ReadFlags::OPEN) {
+                is_newly_open = true;
+            } else if event.events().contains(ReadFlags::ACCESS) && is_newly_open {
+                is_newly_open = false;
+                seen.note_listing(number, &shown);
+            }
+        })
+    }
+
+    fn add(
+        &mut self,
+        path: &Path,
+        of: WatchFlags,
+        mut listen: impl FnMut(&Seen, &Event) + Send + 'static,
+    ) -> io::Result<()> {
+        let seen = self.seen.clone();
+        let listen = move |event: &Event| {
+            let is_lost = ReadFlags::MOVE_SELF | ReadFlags::IGNORED | ReadFlags::QUEUE_OVERFLOW;
+            if event.events().intersects(is_lost) {
+                seen.note_damage(UNKNOWN);
+            }
+            listen(&seen, event)
+        };
+        match self.watcher.add(path, of, (self.owner(), Box::new(listen))) {
+            Ok(watch) => self.watches.push(watch),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => self.seen.note_damage(UNKNOWN),
+            Err(error) => return Err(explain_limits(error)),
+        }
+        Ok(())
+    }
+
+    fn owner(&self) -> usize {
+        Arc::as_ptr(&self.seen).addr()
+    }
+
+    fn shown(&self, name: &Path) -> String {
+        self.origin.join(name).display().to_string()
+    }
+}
+
+impl Drop for Watch {
+    fn drop(&mut self) {
+        self.watches.iter().for_each(|&watch| self.watcher.remove(watch, self.owner()));
+    }
+}
+
+impl Seen {
+    fn note_use(&self, name: &str) {
+        *self.last.lock() = name.into();
+        self.uses.fetch_add(1, SeqCst);
+    }
+
+    fn note_damage(&self, name: &str) {
+        self.damage.get_or_init(|| name.into());
+    }
+
+    fn note_listing(&self, folder: usize, name: &Option<String>) {
+        let mut walk = self.walk.lock();
+        let has_paused = walk.listed_at.is_some_and(|it| it.elapsed() > WALKS_PAUSE);
+        if has_paused || walk.listed.contains_key(&folder) {
+            self.end_walk(&mut walk);
+        }
+        walk.listed.insert(folder, name.clone());
+        walk.listed_at = Some(Instant::now());
+        self.is_walking.store(true, SeqCst);
+        if walk.listed.len() == walk.folders {
+            walk.listed.clear();
+            self.end_walk(&mut walk);
+        }
+    }
+
+    fn end_walk(&self, walk: &mut Walk) {
+        if let Some(name) = std::mem::take(&mut walk.listed).into_values().flatten().next() {
+            self.note_use(&name);
+        }
+        walk.listed_at = None;
+        self.is_walking.store(false, SeqCst);
+    }
+}
+
+impl Stamp {
+    fn of(file: &File) -> Option<Stamp> {
+        let is_file = matches!(file.kind, Kind::Plain | Kind::Executable);
+        is_file.then_some(Stamp(file.bytes.len() as u64, file.modified))
+    }
+}
+
+fn is_as_unpacked(path: &Path, stamp: Option<Stamp>) -> bool {
+    path.symlink_metadata().is_ok_and(|about| match stamp {
+        // A disk may round a time down.
+        Some(Stamp(len, time)) if about.is_file() => {
+            about.len() == len && time.is_none_or(|it| about.modified().is_ok_and(|own| own <= it))
+        }
+        _ => true,
+    })
+}
+
+impl Witness {
+    pub fn from_now_on(watch: &Arc<Watch>) -> Witness {
+        watch.catch_up();
+        Witness { watch: watch.clone(), uses_before: watch.seen.uses.load(SeqCst) }
+    }
+
+    /// Fails if there has been a use or a change. From then on it always does, since a process may remember what it saw.
+    pub fn ensure_unmisled(&self) -> Result<(), Error> {
+        self.watch.catch_up();
+        let seen = &self.watch.seen;
+        match seen.damage.get() {
+            _ if !self.has_objection() => Ok(()),
+            _ if self.watch.is_crowded() => Err(Error::Crowded),
+            Some(name) => Err(Error::Damaged(name.clone())),
+            None => Err(Error::LeftBehind(seen.last.lock().clone())),
+        }
+    }
+
+    /// Whether [`Witness::ensure_unmisled`] is known to fail.
+    pub fn has_objection(&self) -> bool {
+        self.watch.seen.uses.load(SeqCst) > self.uses_before || self.watch.is_spoilt()
+    }
+}
+
+/// Whether this is a file or folder in a worker's copy of a program, which would fail a task if it were opened.
+pub(crate) fn is_placeholder(path: &Path) -> bool {
+    // Folders such as /tmp have the same bit, but are open to others.
+    path.symlink_metadata().is_ok_and(|it| it.mode() & (SIGN | 0o077) == SIGN)
+}
+
+pub(crate) fn explain_limits(error: io::Error) -> io::Error {
+    let limits = "the limits fs.inotify.max_user_watches and max_user_instances";
+    let cure = format!("raise {limits}, or name large folders in {IGNORE}");
+    io::Error::new(error.kind(), format!("inotify says \"{error}\": {cure}"))
+}
