@@ -157,7 +157,9 @@ All the decisions follow by subject.
 - [A value arrives as it was, or is refused](values.md): poison that guards its name, views, and a script's `__name__`.
 - [The open bugs of shipped programs](open-bugs-of-programs.md): what was tried against each.
 - [Two paths of a file](two-paths-of-a-file.md): the client's and the copy's are equal in a job.
-- [One path for a copy](one-path-for-a-copy.md): a shipped Python program lies in the same folder on every machine.
+- [One path for a copy](one-path-for-a-copy.md): a shipped program lies in the same folder on every machine.
+- [One watch for a copy](one-watch-for-a-copy.md): any change voids a machine's runs, turns find the task to blame, and `du` is harmless.
+- [A program's own bugs](a-programs-own-bugs.md): two wrong answers that became rules for users, and their controls.
 - [Placeholders](placeholders.md): the kernel tells whether a task has used a file that stayed behind.
 - [Why some looks at a placeholder stay silent](silent-looks.md): six stand-ins and seccomp.
 - [Shipping a program](shipping.md): a table that each task refers to, and a version that follows the source.

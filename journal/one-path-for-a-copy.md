@@ -8,7 +8,7 @@ Python tasks make paths of `__file__`, and pass them on in arguments, results an
 ## What we built
 
 `submit` draws a name of 96 bits. Every machine unpacks the program under it in `/var/tmp`. Its workers share that copy, and each watches it.
-Once a placeholder has been used, each run gets a spare copy, whose name has the same length and is swapped in each message. Such a run answers for the common copy too, since a table may lead there.
+At first provers kept a copy for each worker, and runs got spare copies once a placeholder had been used. [Both leaked paths, and are gone](one-watch-for-a-copy.md).
 
 Other users share `/var/tmp`. A worker uses or removes only a folder that is its user's, and follows no link to it. A copy that nobody holds is made anew.
 

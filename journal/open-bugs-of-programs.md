@@ -1,6 +1,6 @@
 # What was tried against the open bugs of shipped programs
 
-Each of these has a test in [known](../known/README.md). [Copied modes](bugs/copies-of-a-jobs-file-were-read-only.md) and [children's variables](bugs/child-read-the-workers-variable.md) have pages of their own.
+Those that are still open have tests in [known](../known/README.md). [One watch](one-watch-for-a-copy.md) has ended most of those about files, and two became [rules](a-programs-own-bugs.md). [Copied modes](bugs/copies-of-a-jobs-file-were-read-only.md) and [children's variables](bugs/child-read-the-workers-variable.md) have pages of their own.
 
 ## Built and run
 

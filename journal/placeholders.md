@@ -1,5 +1,7 @@
 # Placeholders for what stays behind
 
+[Turns](one-watch-for-a-copy.md) have since replaced the copy for each run, and a walk from outside is no longer a use.
+
 ## The problem
 
 A shipped job cannot take all of its client's disk along. What stayed behind was a socket or an unreadable folder in the copy, and 150 lines of hooks made each of Python's ways to ask about a path

@@ -15,6 +15,6 @@
 | A read-only mount, or Landlock | Either stops a task from opening its worker's tables through `/proc`, and containers forbid the first. |
 | Another owner for the files | Only root can give them one. |
 
-**What remains.** `cp`, `tar` and `rsync` still pass the mode on: `known/programs/copy_of_a_file_is_read_only.sh`.
+**Later.** `cp`, `tar` and `rsync` still passed the mode on, so [the watch](../one-watch-for-a-copy.md) was chosen after all.
 
 **Regression tests.** `test_what_a_task_makes_of_its_files_can_be_written`.

@@ -10,4 +10,4 @@
 
 **The cost.** A search of each line. A client reads `/.allback-own-folder` in such a result.
 
-**Regression tests.** `test_a_path_that_a_prover_passes_on_outlasts_its_worker`.
+**Regression tests.** `test_a_prover_finds_its_files_by_a_path_that_it_has_passed_on`.

@@ -10,4 +10,6 @@
 
 **Cost.** A watch for each folder.
 
-**Regression tests.** `a_folder_that_another_machine_has_lately_touched_is_not_left_over` and `test_no_run_counts_in_a_copy_that_has_been_emptied`.
+**Later.** Provers got [the same copy and watch](../one-watch-for-a-copy.md), on each machine's own disk.
+
+**Regression tests.** `test_no_run_counts_in_a_copy_that_has_been_emptied`.

@@ -1,4 +1,4 @@
-# Placeholders need access times in /dev/shm or another tmpfs (prover/src/placeholders.rs). Without those a shipped task is excused, and waits for another worker.
+# Placeholders need access times in /dev/shm or another tmpfs (prover/src/wire.rs). Without those a shipped task is excused, and waits for another worker.
 # CONTROL=1 leaves the mount as it is.
 dir=$(mktemp -d) && cd "$dir" || exit 2
 trap 'rm -rf "$dir"' EXIT

@@ -140,7 +140,7 @@ def test_only_the_task_that_looks_is_blamed_whichever_worker_it_is_on(tmp_path):
         job.wait(check=False)
         print({{"think" in it for it in job.logs() if "has not travelled" in it}})
     """
-    with allback.LocalCluster(2) as cluster:
+    with allback.LocalCluster(2, slots=2) as cluster:
         assert client(cluster, code, cwd="src") == "{False}"
 
 
