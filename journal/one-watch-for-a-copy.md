@@ -69,4 +69,4 @@ To forbid new files would have broken stored jobs. To allow them would have been
 - **`find ../data` still passes over an outermost placeholder.** Take a folder whose names have not travelled. If it is a link, `lstat` of it leaves no trace. If it is a folder, a search for a name in it leaves none.
   It must be one or the other, so only a mount or a tracer sees both. More names would move that edge, and not remove it.
 - **Links still need times of access in some tmpfs.** Following a link leaves no other trace. A disk keeps none while it is frozen for a snapshot, and a missed look is a wrong answer, so such a worker takes no task and says why.
-- A write to a mapping is noticed only when the file is unmapped.
+- A write to a mapping is noticed only when the file is unmapped, and a write through a hard link from outside the copy not at all. Without allback, either would change the user's original.

@@ -163,7 +163,7 @@ def test_provers_of_two_workers_do_not_overwrite_each_others_files():
     """
     put({"run.sh": prover})
     with allback.LocalCluster(3) as cluster:
-        words = "-m allback submit job first --program . -- sh run.sh".split()
+        words = ["-m", "allback", "submit", "job", "first", "--program", ".", "--", "sh", "run.sh"]
         output(*words, env=join_env(cluster))
         assert cluster.job("job").wait(120).counters["sum"] == 650
 

@@ -75,7 +75,9 @@ def test_a_timer_with_the_new_number_says_what_a_sound_prover_would_without_allb
 
 
 @pytest.mark.parametrize(("number", "proved"), [(NEW_NUMBER, 0), ("$id", 1)], ids=["new", "own"])
-def test_a_timer_that_keeps_its_own_number_ends_no_other_task(bare, tmp_path_factory, number, proved):
+def test_a_timer_that_keeps_its_own_number_ends_no_other_task(
+    bare, tmp_path_factory, number, proved
+):
     outside = tmp_path_factory.mktemp("outside")
     Path("run.sh").write_text(timed_prover(outside, number.format(outside)))
     words = f"-m allback submit timer{proved} first --program . -- sh run.sh".split()

@@ -167,7 +167,11 @@ def test_a_walk_from_outside_costs_no_run(tmp_path, tmp_path_factory):
 
 def test_submit_names_a_placeholder_that_compiled_code_has_read_in_an_import(bare, tmp_path):
     sqlite3.connect("src/model.db").execute("create table model as select 7")
-    put({"src/rules.py": "import sqlite3\n[N] = sqlite3.connect('model.db').execute('select * from model')"})
+    put(
+        {
+            "src/rules.py": "import sqlite3\n[N] = sqlite3.connect('model.db').execute('select * from model')"
+        }
+    )
     said = ask(bare, "rules.N", "import rules", cwd="src")
     assert f"{tmp_path}/src/model.db has not travelled" in said
 

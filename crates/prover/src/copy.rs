@@ -98,6 +98,10 @@ impl Copy {
         // A Python client names each file by its whole path.
         let origin = if program.files.contains_key(Path::new(LAUNCH)) { "/" } else { "" }.as_ref();
         let watch = Arc::new(Watch::of(program, (folder.path(), &top), origin, watcher, writers)?);
+        if !folder.is_in_place() {
+            // The watch may be on the next copy of that name, whose workers do not know of this one.
+            return Err(io::Error::other("it has just been removed"));
+        }
         Ok(Some(Copy { top, watch, folder }))
     }
 }

@@ -63,6 +63,11 @@ impl Scratch {
         &self.0.path
     }
 
+    /// Whether its path still leads to it.
+    pub fn is_in_place(&self) -> bool {
+        self.0.is_in_place()
+    }
+
     pub fn is_mounted_noexec(&self) -> bool {
         fstatvfs(&self.0.lock).is_ok_and(|it| it.f_flag.contains(StatVfsMountFlags::NOEXEC))
     }
