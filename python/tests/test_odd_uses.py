@@ -199,7 +199,6 @@ def test_a_result_with_the_key_tables_is_plain(bare):  # noqa: F811
 def test_a_cluster_leaves_no_read_only_folder_behind():
     code = """
 import allback, os
-allback._copy.hold_root_to_modes()
 os.mkdir("own", 0o500)
 with allback.LocalCluster(1) as cluster:
     (folder := cluster.dir / "worker-0/made").mkdir()
@@ -207,4 +206,7 @@ with allback.LocalCluster(1) as cluster:
     folder.chmod(0o500)
 print(cluster.dir.exists(), oct(os.stat("own").st_mode))
 """
-    assert output("-c", code) == "False 0o40500"
+    # Root ignores modes.
+    held = ["setpriv", "--bounding-set=-dac_override", "--inh-caps=-all"] * (os.getuid() == 0)
+    said = subprocess.check_output([*held, sys.executable, "-c", code], text=True)
+    assert said == "False 0o40500\n"
