@@ -281,7 +281,7 @@ mod tests {
             assert!(verdict(start, script).is_ok(), "{script}");
         }
         for script in
-            ["du", "du ..; ls .git/a", "ls .git/a; du ..", "ls ../porch .git", "grep -r 2 .."]
+            ["du", "du ..; ls .git/a", "ls .git/a; du ..", "ls ../porch .git", "! grep -r 2 .."]
         {
             assert!(matches!(verdict(start, script), Err(Error::LeftBehind(_))), "{script}");
         }
