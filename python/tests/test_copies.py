@@ -168,7 +168,7 @@ def test_provers_of_two_workers_do_not_overwrite_each_others_files():
         assert cluster.job("job").wait(120).counters["sum"] == 650
 
 
-def test_a_path_in_any_form_leads_to_the_files_after_a_placeholder_was_used():
+def test_a_path_in_any_form_leads_to_the_files_after_a_placeholder_was_used(tmp_path_factory):
     work = """
         import allback, os, zlib
         @allback.task
@@ -181,10 +181,11 @@ def test_a_path_in_any_form_leads_to_the_files_after_a_placeholder_was_used():
         def count(cx, path): return os.getcwdb() == zlib.decompress(path)
     """
     put({"work.py": work, ".env": ""})
-    code = "import os, work\nprint(*client.run(work.first, os.getcwd()).results)"
+    outside = tmp_path_factory.mktemp("outside")
+    code = f"import work\nprint(*client.run(work.first, '{outside}').results)"
     with allback.LocalCluster(1) as cluster:
         assert client(cluster, code) == "True"
-    looked, counted = Path("path").read_text().split()
+    looked, counted = (outside / "path").read_text().split()
     assert looked == counted
 
 
