@@ -23,7 +23,7 @@ The home asked again for every unanswered copy each 0.9 s. A node sends one answ
 Now a worker owes at most 1,024 answers, and is asked again only after 0.9 s without any. Answers in batches would have moved the point of collapse, and not removed it.
 
 That was not all. In an unoptimised build the reads then settled after 45 s, but the leader stayed busy for 30 s more, until it was replaced. The worker listed all its tables each second, however long the home took to read them. Now the pause grows with the list, to 10 s for 50,000.
-The unoptimised leader still could not keep up, in one run on a crowded machine. We suspect its queue of repairs that have no target, and have not measured that. An optimised build has not been tried, so the known issue stays.
+The unoptimised leader still could not keep up, on a crowded machine, even with 10,000 tables. There the reads went on for ever: after one delay, late answers did not count as word from their worker. Now they do. We suspect its queue of repairs that have no target, and have not measured that. An optimised build has not been tried, so the known issue stays.
 
 ## A drain that gave up on a sound hand-over
 

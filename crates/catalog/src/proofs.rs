@@ -60,9 +60,9 @@ impl Proofs {
         }
         if let Some(reader) = self.readers.get_mut(&worker) {
             reader.wanted.remove(&table);
-            if reader.asked.remove(&table) {
-                reader.heard = self.now;
-            }
+            reader.asked.remove(&table);
+            // Even if this question was given up. Otherwise one delay would have it asked for more than it can answer.
+            reader.heard = self.now;
         }
         let sound = self.sound.entry(table).or_default();
         sound.retain(|&(other, _)| other != worker);
@@ -149,4 +149,20 @@ fn a_worker_whose_answers_take_long_is_asked_for_each_copy_once() {
         answers.drain(..answers.len().min(50)).for_each(|it| _ = proofs.note_sound(it, worker));
     }
     panic!("after {reads} reads, some copies are not proven");
+}
+
+#[test]
+fn a_worker_that_still_answers_earlier_questions_is_not_asked_for_more() {
+    let bank = allback_protocol::BankId::FIRST;
+    let (worker, table) = (WorkerId { bank, serial: 0 }, |n| TableId::new(bank, n));
+    let (mut proofs, mut reads) = (Proofs::default(), 0);
+    for second in 0..5 {
+        let since = proofs.note_going(DiskId(0), Time::from_secs(second));
+        (0..9000).for_each(|n| _ = proofs.suffice(table(n), vec![worker], 3, since));
+        if second > 1 {
+            proofs.note_sound(table(second), worker);
+        }
+        reads += proofs.take_wanted()[&worker].len();
+    }
+    assert_eq!(reads, 2 * MOST_ASKED);
 }
