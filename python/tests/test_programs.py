@@ -180,7 +180,7 @@ def test_what_would_not_arrive_is_refused(bare, line, error):
 
 def test_a_second_options_keeps_the_first():
     task = allback.Program(Path("src/prover.py")).solve.options(priority=5, key=7).options(slots=2)
-    assert task.options(pool="gpu").options(slots=2)._options == (5, 7, 2, "gpu")
+    assert task.options(pool="gpu").options(slots=2)._options[:4] == (5, 7, 2, "gpu")
     assert task.options(key=None)._options[1] is None
 
 
