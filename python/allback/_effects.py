@@ -33,7 +33,9 @@ def used_by_job(variables: Variables, words: set[str], given: Iterable[object]) 
     modules = {it.removeprefix("import ") for it in words if it.startswith("import ")}
     modules.update(_module_of(it, variables) for it in given)
     if words & {"import_module", "__import__", "eval", "exec"}:
-        modules.update(sys.modules)
+        # It may choose any solver by a computed name. One of Python's own modules is spelt out.
+        own = {it for it in [*sys.modules] if it.partition(".")[0] in sys.stdlib_module_names}
+        modules.update({*sys.modules} - (own - words))
     return _packages(modules, variables)
 
 

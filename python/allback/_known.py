@@ -12,15 +12,15 @@ STATELESS = frozenset(
 )
 # What these keep belongs to one process, or is only for show. So assignments in them do not count either.
 OF_THE_PROCESS = frozenset(
-    """allback asyncio atexit builtins cProfile faulthandler gc IPython logging loguru lsprof
-    matplotlib pstats pytest resource rich seaborn signal structlog tqdm tracemalloc""".split()  # noqa: SIM905
+    """allback asyncio atexit builtins cProfile execnet faulthandler gc IPython logging loguru
+    lsprof matplotlib pstats pytest resource rich seaborn signal structlog tqdm tracemalloc""".split()  # noqa: SIM905
 )
 # The rest of their state is absent, or travels in `_settings`. Only these names lead to state that stays behind.
 DOORS = {
     **dict.fromkeys(
         """argparse bz2 cloudpickle concurrent contextvars datetime decimal fcntl getopt getpass
         glob gmpy2 gzip importlib linecache locale lzma mmap mpmath multiprocessing optparse os
-        pathlib pkgutil platform select shelve shlex socket subprocess sys sysconfig tarfile
+        pathlib pkgutil py_compile platform select shelve shlex socket subprocess sys sysconfig tarfile
         tempfile thread threading timeit tomllib uuid warnings zipfile""".split(),  # noqa: SIM905
         "",
     ),
