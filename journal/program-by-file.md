@@ -16,5 +16,6 @@ A live job takes its client's state along, and each round of testing found more 
 - **Its identity is the digest of all its files,** among which are the pickled arguments with their sets in order. The client's hash secret is no part of it, or no two clients could share a warm process. A repeated `submit` uses the digest without the files that only lie beside the code, so a log may grow.
 - **A class or function of the client's `__main__` is refused as an argument.** The job would find the file's own of that name. A script that names itself is exempt.
 - **A task whose module has a set-up is refused without a `Program`.** To skip the set-up would be silent. To run it with its defaults would undo what the client has set.
+- **A set-up must return nothing.** One with `async` or `yield` was called, ran no line, and left a job that was done with the file's defaults.
 
 What stays: a user who moves to `Program` and leaves `mp.dps = 40` in the client gets the file's precision, as any other program would.

@@ -337,7 +337,7 @@ def load(modules: list[str], finder: Finder) -> None:
     for module in modules:
         if os.sep in module or module.endswith(".py"):
             file = os.path.abspath(module)
-            finder.files[module := _name_of_script(file)] = file
+            finder.files[module := _name_of_script(file)] = file.removeprefix(finder.copy)
             sys.modules.pop(module, None)
             if os.path.dirname(file) not in sys.path:
                 sys.path.insert(0, os.path.dirname(file))

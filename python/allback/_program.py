@@ -116,7 +116,9 @@ def set_up(folder: str | None) -> None:
         sys.exit("error: the program has been given arguments, but has no `@allback.setup`")
     args, kwargs = _reading.loads(file.read_bytes()) if is_given else ((), {})
     for function in SETUPS.values():
-        function(*args, **kwargs)
+        # With `async` or `yield`, the call has run none of it.
+        if function(*args, **kwargs) is not None:
+            sys.exit("error: an `@allback.setup` must return nothing, and have no async or yield")
 
 
 def refuse_setup(task: Task[...]) -> None:

@@ -148,8 +148,9 @@ def test_data_travels_from_a_large_folder():
         (PROVER.replace("@allback.setup", ""), "solve", "has no `@allback.setup`"),
         (PROVER.replace("depth=2, **_", ""), "solve", "unexpected keyword argument 'depth'"),
         (PROVER.replace("@allback.task", "@allback.setup", 1), "read", "one `@allback.setup`"),
+        (PROVER.replace("def configure", "async def configure"), "solve", "must return nothing"),
     ],
-    ids=["task", "no set-up", "parameter", "two set-ups"],
+    ids=["task", "no set-up", "parameter", "two set-ups", "async"],
 )
 def test_a_mistake_fails_the_job_by_name(bare, text, task, error):
     put({"src/prover.py": text})
@@ -176,6 +177,12 @@ def test_what_would_not_arrive_is_refused(bare, line, error):
         except Exception as error: print(error)
     """
     assert error in client(bare, code)
+
+
+@pytest.mark.parametrize("name", ["prover.v2.py", "__main__.py"])
+def test_a_program_may_have_any_name(bare, name):
+    put({f"src/{name}": "import allback\n@allback.task\ndef one(cx): return 1"})
+    assert bare.run(allback.Program(f"src/{name}").one).results == [1]
 
 
 def test_a_second_options_keeps_the_first():
