@@ -46,7 +46,31 @@ Variables that pytest, IPython and the like set for themselves are exempt, and s
 
 The lines are for `pandas.set_option`, for a formula that the main block builds with z3, and for `load_dotenv()`.
 
-The search costs a project of 10,000 lines about 3 s at its first `submit` and 0.8 s at each later one, on a busy machine.
+## Twenty more, and 68 attempts to break it
+
+Another model wrote twenty drivers from the manual, before it had read this code or those drivers. Four draw plots, and two are for pytest. Each was compared with a run in one process.
+**17 ran unchanged, 3 were refused with one line to add, and none was wrong.** The lines are for pandas' display options, for a formula that the main block builds with z3,
+and for a unit test that uses z3 beside the test that submits. That test has really run first, and one line in `conftest.py` serves a whole suite. Our own 1,282 tests need one, for `ctypes`.
+
+It then read the code, and wrote 68 scripts that leave state behind. 21 differed silently.
+
+| cause | scripts | now |
+|---|---|---|
+| A task that is passed on was taken for one that is submitted. | 2 | `Task.__call__` records that it has run. |
+| A function that is named once was taken for one that is called once, as in `map(main, ...)`. | 1 | That use must be a call. |
+| A closure, a function that an import has registered, and a subclass were reached by no name. | 3 | They count. So do all functions of a module in which a name may be looked up. |
+| Two imports under one name, and `getattr` with a written name, hid a door. | 2 | Each is followed. |
+| A filter that makes an error of a package's warning was dropped, so `quad` returned a number for a divergent integral. | 2 | It is refused. |
+| A door was missing: `os.putenv`, `set_start_method`, pandas' `options`, sympy's units, matplotlib's `rc`. | 5 | They are listed. |
+| A private name, `numbers.Real.register`, `threading.stack_size`, sympy's sieve, and `tqdm.pandas()` | 6 | Open |
+
+The list of doors will never be whole. That is the price of running 17 drivers unchanged, and the reason to use a `Program`.
+
+## The cost
+
+On a busy machine, a project of 9,000 lines takes 0.9 s of processor time at its first `submit` and 0.3 s at each later one. d30d071b took 0.4 s and 0.1 s.
+Texts are parsed once. Resolving each name once for all passes cut a later `submit` from 631,000 calls to 374,000.
+The verdict is not kept: it rests on live values, such as whether a patch is still in place, and a loop may change those between two calls.
 
 ## Wrong guesses
 
@@ -58,4 +82,5 @@ The search costs a project of 10,000 lines about 3 s at its first `submit` and 0
 ## What is left
 
 A plain value that is assigned in a known package is missed if no text shows that: `known/programs/assignment_without_a_text.sh`.
+Code that is written out in a string now counts as a text, which covers `%%time`. To refuse each known package after any other would refuse `import math` at a prompt.
 An unknown package that only the client uses may patch a known one, as `gevent.monkey` does. To refuse each of those would refuse every script that plots.

@@ -25,6 +25,7 @@ Kind = Literal["store", "call", "read", "given", "patch", "update"]
 DOTTED = re.compile(r"[A-Za-z_]\w*(\.\w+)+")
 # These change none of their arguments.
 READERS = frozenset(dir(builtins)) - {"setattr", "delattr", "vars"}
+RUNNERS = "exec", "run_cell_magic", "run_line_magic"
 
 
 class Use(NamedTuple):
@@ -89,7 +90,8 @@ def uses(text: str | bytes) -> list[Use]:
         tree = ast.parse(text)
     except (SyntaxError, ValueError, RecursionError):
         tree = ast.parse("exec()")
-    origins: dict[str, str] = {}
+    # Two functions may import different things under one name.
+    origins: set[tuple[str, str]] = set()
     aliases: dict[tuple[tuple[str, ...], str], list[Chain]] = {}
     found: list[tuple[Chain, Kind, int, _Where, tuple[str, ...]]] = []
     unread: list[tuple[ast.AST, _Where, Kind, tuple[str, ...]]] = [(tree, _Where(), "read", ())]
@@ -106,16 +108,17 @@ def uses(text: str | bytes) -> list[Use]:
                 found.append((chain, kind, line, where, keywords))
                 inner = [(it, "read") for it in parts]
             case ast.Import(names):
-                origins |= {it.asname or it.name: it.name for it in names}
-                origins |= {top: top for it in names if (top := it.name.partition(".")[0])}
+                origins |= {(it.asname or it.name, it.name) for it in names}
+                origins |= {(top, top) for it in names if (top := it.name.partition(".")[0])}
             case ast.ImportFrom(str(module), names):
-                origins |= {it.asname or it.name: f"{module}.{it.name}" for it in names}
+                origins |= {(it.asname or it.name, f"{module}.{it.name}") for it in names}
             case ast.Call(function, given):
                 spelt = [*_spelt_in(node)]
                 found += ((*it, line, where, ()) for it in spelt)
                 how: Kind = "read" if getattr(function, "id", "") in READERS else "given"
                 unread.append((function, where, "call", tuple(f"{k.arg}=" for k in node.keywords)))
                 inner = [(it, how) for it in [*given, *(it.value for it in node.keywords)]]
+                inner += ((it, "read") for it in _code_in(node))
                 # It is known what becomes of a holder whose attribute is spelt.
                 if spelt and given:
                     inner[:1] = [] if spelt[0][1] == "store" else [(given[0], "read")]
@@ -148,19 +151,15 @@ def uses(text: str | bytes) -> list[Use]:
             case ast.Expr(ast.Call(ast.Attribute(holder))):
                 where = _filling(holder, where)
         unread += ((it, where, how, ()) for it, how in inner)
+    imported: dict[str, list[str]] = {}
+    for name, origin in sorted(origins):
+        imported.setdefault(name, []).append(origin)
     return [
-        Use(
-            name,
-            (*way, *steps),
-            kind,
-            origins.get(name, name * (kind == "patch")),
-            line,
-            *where[:3],
-            keywords,
-        )
+        Use(name, (*way, *steps), kind, origin, line, *where[:3], keywords)
         for (own_name, steps), kind, line, where, keywords in found
         for start, way in [(own_name, ()), *aliases.get((where.owners, own_name), ())]
         for name in ["" if start in where.locals else start]
+        for origin in imported.get(name, [name * (kind == "patch")])
     ]
 
 
@@ -200,12 +199,15 @@ def _filling(target: ast.expr, where: _Where) -> _Where:
 
 
 def _spelt_in(call: ast.Call) -> Iterator[tuple[Chain, Kind]]:
-    """What a call may assign to by name."""
+    """What a call may assign to or fetch by name."""
     is_setter = getattr(call.func, "id", "") in ("setattr", "delattr")
     match call.func, call.args:
         case ast.Attribute(holder, "update" | "setdefault"), _ if _is_environ(holder):
             name, steps = _chain(holder)[0]
             yield from (((name, (*steps, ("[", it))), "update") for it in _keys_given(call))
+        case ast.Name("getattr"), [holder, ast.Constant(str(text)), *_]:
+            name, steps = _chain(holder)[0]
+            yield (name, (*steps, (".", text))), "read"
         case ast.Name(name), _ if name in READERS:
             pass
         case _, [ast.Constant(str(text)), *_] if DOTTED.fullmatch(text):
@@ -216,6 +218,14 @@ def _spelt_in(call: ast.Call) -> Iterator[tuple[Chain, Kind]]:
             if is_setter or type(key) is str:
                 step = (".", key) if type(key) is str else ("?", None)
                 yield (name, (*steps, step)), "store" if is_setter else "patch"
+
+
+def _code_in(call: ast.Call) -> Iterator[ast.Module]:
+    """What it runs that is written out in a string, as a cell is after `%%time`."""
+    if getattr(call.func, "id", getattr(call.func, "attr", "")) in RUNNERS:
+        for text in (it.value for it in call.args if isinstance(it, ast.Constant)):
+            with suppress(SyntaxError, ValueError):
+                yield ast.parse(str(text))
 
 
 def _is_environ(node: ast.expr) -> bool:

@@ -9,6 +9,7 @@ import functools
 import itertools
 import os
 import sys
+import warnings
 from collections.abc import Iterable, Iterator, Mapping
 from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
 from typing import Any
@@ -76,7 +77,13 @@ def _changes(
     pairs = (it for space in spaces for it in [*space.items()] if not it[0].startswith("__"))
     held = [*{id(it): it for _, it in pairs}.values()]
     stored = {it.use.last for it in runs if it.use.kind == "store"}
+    # Only the filters for Python's own warnings travel.
+    errors = {
+        id(it[2]) for it in warnings.filters if it[0] == "error" and it[2].__module__ != "builtins"
+    }
     for run in (it for it in runs if it.use.kind == "given"):
+        if id(run.way[-1][1]) in errors:
+            yield "warnings", True, str(run)
         # A parameter may stand for it.
         entries = vars(given) if issubclass(type(given := run.way[-1][1]), type) else {}
         if any(id(type(entries[name])) in ATOMS for name in stored & entries.keys()):

@@ -1,5 +1,6 @@
 """The packages whose state is known. A client and its job may both use these. See journal/known-packages.md."""
 
+import functools
 import sys
 
 # They keep nothing that decides an answer, and read no variable of the environment.
@@ -13,13 +14,13 @@ STATELESS = frozenset(
 # What these keep belongs to one process, or is only for show. So assignments in them do not count either.
 OF_THE_PROCESS = frozenset(
     """allback asyncio atexit builtins cProfile execnet faulthandler gc IPython logging loguru
-    lsprof matplotlib pstats pytest resource rich seaborn signal structlog tqdm tracemalloc""".split()  # noqa: SIM905
+    lsprof pstats pytest resource rich seaborn signal structlog tqdm tracemalloc""".split()  # noqa: SIM905
 )
 # The rest of their state is absent, or travels in `_settings`. Only these names lead to state that stays behind.
 DOORS = {
     **dict.fromkeys(
         """argparse bz2 cloudpickle concurrent contextvars datetime decimal fcntl getopt getpass
-        glob gmpy2 gzip importlib linecache locale lzma mmap mpmath multiprocessing optparse os
+        glob gmpy2 gzip importlib linecache locale lzma mmap mpmath optparse
         pathlib pkgutil py_compile platform select shelve shlex socket subprocess sys sysconfig tarfile
         tempfile thread threading timeit tomllib uuid warnings zipfile""".split(),  # noqa: SIM905
         "",
@@ -28,25 +29,29 @@ DOORS = {
     "codecs": "register unregister register_error",
     "csv": "register_dialect unregister_dialect",
     "mimetypes": "init add_type",
+    "multiprocessing": "set_start_method",
+    "os": "putenv unsetenv",
     "shutil": "register_archive_format register_unpack_format",
     "sqlite3": "register_adapter register_converter",
     "time": "tzset",
     "xml": "register_namespace registerDOMImplementation",
+    "matplotlib": "rc rc_context rc_file rcdefaults style xkcd set_cmap register",
     "networkx": "config",
     "numpy": """seterrcall call= setbufsize formatter= override_repr= set_string_function set_display
         set_default_printstyle set_bit_generator""",
-    "pandas": "set_option reset_option option_context set_eng_float_format extensions",
+    "pandas": "options set_option reset_option option_context set_eng_float_format extensions",
     "pysat": "Formula Atom And Or Neg Implies Equals XOr ITE",
     "scipy": """seterr errstate set_workers set_backend set_global_backend register_backend
         skip_backend""",
     "sympy": """evaluate distribute global_assumptions assuming register register_many dispatch
         register_handler remove_handler multipledispatch polyconfig setup using set_global_settings
-        init_session seed""",
+        init_session seed set_global_relative_scale_factor set_global_dimension
+        set_quantity_dimension set_quantity_scale_factor""",
 }
 # Calls into other packages whose whole effect travels.
 CARRIED = {"z3": "set_param set_option get_param"}
-# Every job uses these, through `pickle`, its texts and its clock.
-ALWAYS = frozenset(["copyreg", "codecs", "time"])
+# Every job uses these, through `pickle`, its texts, its clock, its children and the packages that warn.
+ALWAYS = frozenset(["copyreg", "codecs", "time", "os", "warnings"])
 # Each process has its own of these variables of `sys` and `os`, or they travel in another way.
 OWN = frozenset(
     """argv displayhook environ environb excepthook meta_path modules orig_argv path path_hooks
@@ -58,6 +63,7 @@ PARTS |= {"frozen_importlib_external": "importlib"}
 PARTS |= {"pysolvers": "pysat", "pycard": "pysat", "_pytest": "pytest"}
 
 
+@functools.cache
 def package(module: str) -> str:
     """The one that a module is a part of. Python's own have compiled halves, such as `_json`."""
     top = module.partition(".")[0]

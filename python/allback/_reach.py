@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import ast
+import functools
 import inspect
 import os
 import re
@@ -18,11 +19,13 @@ from . import _assignments, _code, _known, _modules
 from ._assignments import Use
 from ._packages import is_installed
 from ._parts import ABSENT
-from ._task import TASKS, Task
+from ._task import CALLED, TASKS, Task
 from ._variables import Variables
 
 # Code that calls one of these may do anything.
 UNSEEN = frozenset(["eval", "exec", "get_ipython", "import_module", "__import__", "run_path"])
+# Code that calls one of these may get any function.
+LOOKUPS = UNSEEN | {"globals", "getattr", "__subclasses__"}
 REPEATING = ast.For, ast.While, ast.ListComp, ast.SetComp, ast.DictComp
 
 
@@ -58,6 +61,9 @@ def since_imports(variables: Variables) -> list[Run]:
     tasks = {getattr(it.function, "__name__", "") for it in TASKS.values()}
     ends, is_driven = _stack(variables, [use for it in [roots, *owned.values()] for use, _ in it])
 
+    roots += (it for name in CALLED for it in owned.get(name, ()))
+    leads = dict[object, tuple[Run, set[str]]]()
+
     def follow(uses: Iterable[tuple[Use, str]], is_clients: bool) -> tuple[list[Run], set[str]]:
         runs, seen, met = [], set[str](), set[object]()
         for use, module in (unread := [*uses]):
@@ -66,9 +72,12 @@ def since_imports(variables: Variables) -> list[Run]:
             if (alike := (module, *use[:4], use.keywords)) in met:
                 continue
             met.add(alike)
-            run = Run(use, module, _way(use, module))
-            runs += [] if is_declared(str(use), variables) else [run]
-            for name in {*_names(run, variables)} - seen:
+            if (key := alike[:3] + (use.origin,)) not in leads:
+                run = Run(use, module, _way(use, module))
+                leads[key] = run, {*_names(run, variables)}
+            run, names = leads[key]
+            runs.append(Run(use, module, run.way))
+            for name in names - seen:
                 # To submit a task is not to run it.
                 if name not in tasks or use.kind == "call" or not is_clients:
                     seen.add(name)
@@ -76,13 +85,23 @@ def since_imports(variables: Variables) -> list[Run]:
         return runs, seen
 
     of_tasks = [it for name in tasks for it in owned.get(name, ())]
-    accounted = follow([*of_tasks, *at_import], False)[1] | tasks
-    strays = [it for uses in owned.values() for it in uses if accounted.isdisjoint(it[0].owners)]
-    strays = [it for it in strays if not it[0].is_at_top]
-    runs = follow([*roots, *(it for it in strays if it[0].is_decorated)], True)[0]
-    if is_driven or any(it.use.last in (*UNSEEN, "globals", "getattr") for it in runs):
+    # A function that an import passes on, as in `register(step)`, is as good as decorated.
+    passed = (it for it in at_import if it[0].kind == "given" and not it[0].owners)
+    passed_on = [it for it in passed if _is_own_function(_way(*it)[-1][1], variables)]
+    in_functions = [it for uses in owned.values() for it in uses if not it[0].is_at_top]
+    decorated = [it for it in in_functions if it[0].is_decorated and tasks.isdisjoint(it[0].owners)]
+    by_tasks = functools.cache(lambda: follow(of_tasks, False)[1] | tasks)
+    accounted = functools.cache(lambda: follow(at_import, False)[1] | by_tasks())
+    roots += (it for it in decorated if accounted().isdisjoint(it[0].owners))
+    roots += (it for it in passed_on if it[0].last not in by_tasks())
+    runs = follow(roots, True)[0]
+    if is_driven or any(it.use.last in LOOKUPS for it in runs):
         # A test runner, or a lookup by name, may have called what no code names.
-        return follow([*roots, *strays], True)[0]
+        strays = (it for it in in_functions if accounted().isdisjoint(it[0].owners))
+        named = (it for name in _looked_up(runs, variables) - tasks for it in owned.get(name, ()))
+        runs = follow([*roots, *strays, *named], True)[0]
+    if any(imports.stays_behind.values()):
+        return [it for it in runs if not is_declared(str(it.use), variables)]
     return runs
 
 
@@ -96,9 +115,27 @@ def unseen_words(imports: _modules.Imports) -> set[str]:
     """What little shows of code without a text: the names in what is running, and the lines that run such code."""
     frames = (it for it, _ in traceback.walk_stack(sys._getframe()))
     codes = (it.f_code for it in frames if it.f_code.co_filename.startswith("<std"))
-    lines = (it for _, text in _assignments.texts(imports) for it in os.fsdecode(text).splitlines())
-    of_lines = (it for line in lines if UNSEEN & (it := {*re.findall(r"\w+", line)}))
+    of_lines = (_beside_unseen(text) for _, text in _assignments.texts(imports))
     return set[str]().union(*map(_code.words_of, codes), *of_lines)
+
+
+@functools.lru_cache(1 << 12)
+def _beside_unseen(text: str | bytes) -> set[str]:
+    lines = ({*re.findall(r"\w+", it)} for it in os.fsdecode(text).splitlines())
+    return set[str]().union(*(it for it in lines if it & UNSEEN))
+
+
+def _looked_up(runs: list[Run], variables: Variables) -> set[str]:
+    """All the names of each module of the user's in which these may look one up."""
+    modules = {it.module for it in runs if it.use.last == "globals"}
+    lines = {(it.module, it.use.line) for it in runs if it.use.last == "getattr"}
+    holders = {id(it.way[-1][1]) for it in runs if (it.module, it.use.line) in lines}
+    modules.update(name for name, it in variables.modules.items() if id(it) in holders)
+    return {name for it in modules for name in [*_modules.variables(sys.modules[it])]}
+
+
+def _is_own_function(it: object, variables: Variables) -> bool:
+    return type(it) is FunctionType and it.__module__ in variables.parts.own
 
 
 def _way(use: Use, module: str) -> list[tuple[Any, Any]]:
@@ -125,10 +162,15 @@ def _names(run: Run, variables: Variables) -> Iterator[str]:
                 yield key if is_modules and run.use.name else f".{key}"
         holder = ABSENT if it is None else it
         it = it.__func__ if type(it) is MethodType else it.function if type(it) is Task else it
-        if type(it) is FunctionType and it.__module__ in variables.parts.own:
+        if _is_own_function(it, variables):
             yield "." * ("." in it.__qualname__) + it.__name__
-        classes = (it if issubclass(type(it), type) else type(it)).__mro__
-        own = [cls.__name__ for cls in classes if cls.__module__ in variables.parts.own]
+            # The uses of an inner function belong to the outermost.
+            _, dot, outermost = it.__qualname__.partition(".<locals>")[0].rpartition(".")
+            yield dot + outermost
+        kind: Any = it if issubclass(type(it), type) else type(it)
+        classes = kind.__mro__
+        if not (own := [cls.__name__ for cls in classes if cls.__module__ in variables.parts.own]):
+            continue
         yield from own
         bases = (cls.__module__ for cls in classes if cls.__module__ not in variables.parts.own)
         if not _known.STATELESS.issuperset(_known.package(str(base)) for base in bases):
@@ -155,7 +197,7 @@ def _stack(
     for frame in frames:
         name, line = frame.f_code.co_name, frame.f_lineno
         owners = () if frame is frames[0] and name == "<module>" else (name,)
-        is_once = not owners or (ends and sum(it.last == name for it in uses) == 1)
+        is_once = not owners or (ends and [it.kind for it in uses if it.last == name] == ["call"])
         if not (is_once and os.path.abspath(frame.f_code.co_filename) == script):
             break
         # It may have been edited since.

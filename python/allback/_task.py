@@ -47,6 +47,8 @@ WRITTEN_OUT = b"\xffallback.python:"
 
 # Every task that this process has defined.
 TASKS: dict[str, Task[...]] = {}
+# The names of the functions of those that have been called here, and not spawned.
+CALLED: set[str] = set()
 # The names of those that each of a shipped job's processes has from its start.
 AT_START: set[str] = set()
 # Any other has its shape and its module after its arguments, between two of these. A pickle ends in a full stop.
@@ -213,6 +215,7 @@ class Task(Generic[P]):
         return is_bound and next(codes) is not next(codes)
 
     def __call__(self, cx: Context, /, *args: P.args, **kwargs: P.kwargs) -> object:
+        CALLED.add(getattr(self.function, "__name__", ""))
         return self.function(cx, *args, **kwargs)
 
     def __copy__(self) -> Task[P]:

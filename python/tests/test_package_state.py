@@ -41,6 +41,10 @@ CASES = [
         "seed`",
     ),
     ("random", "random.seed(1); N = random.randrange(9)", "random.choice([N])", "`random.seed`"),
+    # Any seed counts that may have been called.
+    ("random", "random.seed(None)", "random.choice([1])", "`random.seed`"),
+    ("random, sys", "if sys.argv[1:]: random.seed(1)", "random.choice([1])", "`random.seed`"),
+    ("numpy", "numpy.random.seed(None)", "numpy.random.rand()", "`numpy.random.seed`"),
     # These are sound.
     ("numpy", "numpy.random.seed(1)", "numpy.random.seed(2), numpy.random.rand()"),
     ("random; from random import seed; import os", "seed(1)", "seed(2), random.random()"),
