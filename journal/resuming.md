@@ -47,7 +47,7 @@ A shut window leaks in two ways, and a story shows each. Its news travels in the
 | Wait until every bank has confirmed a pause | One bank that is down would stop every resume. |
 | **Deal tasks only to banks that have confirmed** | Chosen. It costs three small messages for each bank, and nothing waits for them. A page that comes before the confirmations stays at the home. |
 
-This [embargo](../crates/bank/src/bank/resume/embargo.rs) is replicated, and ends only with the home's word or its write-off. A bank must also not pass such a task on, since the next may know of no embargo. We found four ways in which it could:
+This [embargo](../crates/bank/src/bank/resume/embargo.rs) is replicated, and ends only with the home's word. After the home's write-off it lasts until the bank has dropped the job's tasks: when it ended at once, 13 of 4,000 ran on real processes. A bank must also not pass such a task on, since the next may know of no embargo. We found four ways in which it could:
 to a bank that asks for a type which no local worker has, at its own retirement, as a goal of the graph, and to the bank of a sticky key. That is this design's weak point: any new way to send a waiting task must look for an embargo. A job that is cut short keeps its embargo until it has closed, since a cancelled task can still be handed out.
 The simulator now fails any run in which a task starts before its client has finished the load.
 

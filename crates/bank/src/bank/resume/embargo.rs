@@ -83,6 +83,9 @@ pub(in crate::bank) fn tend_embargoes(bank: &mut Bank) {
         lasts
     });
     bank.loads.embargoes.laid = laid;
-    bank.loads.embargoes.accepted.retain(|job| !bank.directory.is_lost(job.home()));
+    // A home that is written off lifts none, and its tasks are dropped only some time later.
+    let has_tasks = |job| bank.parts.get(job).is_some_and(|part| !part.queues.is_empty());
+    let accepted = &mut bank.loads.embargoes.accepted;
+    accepted.retain(|&job| !bank.directory.is_lost(job.home()) || has_tasks(job));
     bank.queues.sticky.lift_embargoes(|job| bank.loads.embargoes.contains(job));
 }

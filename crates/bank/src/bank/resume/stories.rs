@@ -698,3 +698,23 @@ fn a_sticky_task_goes_to_the_bank_of_its_key_only_once_its_job_is_whole() {
     assert!(cluster.ran.contains(&"outer(a b inner(c kept))".into()), "{:?}", cluster.ran);
     cluster.expect_nothing_left(table);
 }
+
+#[test]
+fn no_task_starts_between_the_write_off_of_its_home_and_the_end_of_its_partial_job() {
+    let (mut cluster, home) = (Cluster::new(2), BankId(1));
+    let share = cluster.banks[1].ledger.open();
+    let (job, bank) = (share.account(), &mut cluster.banks[0]);
+    super::Embargo::Lay(job).handle(bank, home);
+    apply(bank, Command::Clock { unix_ms: 1 });
+    let task = crate::bank::task::Task::first(share, KIND, Vec::new(), &[], WorkerId::reader(home));
+    let item = crate::bank::channel::Item::Task(Place::Anywhere, task);
+    cluster.banks[1].channels.with(BankId::FIRST).push(Lane::Work, &item);
+    cluster.send(1);
+    cluster.ask(Request::Remove(allback_protocol::membership::Order::WriteOffBank(home)));
+    assert!(!cluster.run_one(0), "its checkpoints would be lost");
+
+    // The leader does that once it has found the job.
+    cluster.banks[0].handle_cancel(job);
+    apply(&mut cluster.banks[0], Command::Clock { unix_ms: 2 });
+    assert!(!cluster.run_one(0) && !cluster.banks[0].loads.embargoes.contains(job));
+}
