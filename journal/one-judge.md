@@ -23,7 +23,18 @@ The home asked again for every unanswered copy each 0.9 s. A node sends one answ
 Now a worker owes at most 1,024 answers, and is asked again only after 0.9 s without any. Answers in batches would have moved the point of collapse, and not removed it.
 
 That was not all. In an unoptimised build the reads then settled after 45 s, but the leader stayed busy for 30 s more, until it was replaced. The worker listed all its tables each second, however long the home took to read them. Now the pause grows with the list, to 10 s for 50,000.
-The unoptimised leader still could not keep up, on a crowded machine, even with 10,000 tables. There the reads went on for ever: after one delay, late answers did not count as word from their worker. Now they do. We suspect its queue of repairs that have no target, and have not measured that. An optimised build has not been tried, so the known issue stays.
+The unoptimised leader still could not keep up, on a crowded machine, even with 10,000 tables. There the reads went on for ever: after one delay, late answers did not count as word from their worker. Now they do.
+
+A profile of an optimised leader then showed most of its time in draws for repairs that have no target: every list queued each table anew, and each then cost dozens of blind draws.
+A hand-over now first asks the judge's own question, whether the disks that stay could do better. Each figure is one run, on four cores of a machine with a load of 100:
+
+| build | tables | d30d071b | rationed reads | and late answers | and no futile draws |
+|---|---|---|---|---|---|
+| optimised | 10,000 | 0 after 8 s | 0 after 6 s | | |
+| optimised | 50,000 | 1 after 33 s | 1 after 32 s | 0 after 26 s and 18 s | |
+| unoptimised | 10,000 | | | 1 after 34 s | 0 after 16 s |
+
+The cells give the exit code. The work still grows with the tables, and every round judges them all again, so the known issue stays for a machine that is slow enough.
 
 ## A drain that gave up on a sound hand-over
 

@@ -375,6 +375,10 @@ impl Repairs {
             }
             let need = catalog.get(table).and_then(|record| {
                 let live = self.in_need(record, placement, disk_list)?;
+                // A leaving worker lists these again and again, and a draw that finds no disk is dear.
+                if !live.leaving.is_empty() && placement.is_served_by(disk_list, &live.disks()) {
+                    return None;
+                }
                 Some((record, self.disks_beside_next(table, &live, placement, disk_list)?, live))
             });
             let Some((record, disks, live)) = need else {
@@ -641,4 +645,27 @@ impl RepairLoad {
     fn between(&self, from: &Disk, to: &Disk, urgency: Urgency) -> u64 {
         self.pairs.get(&(from.id, to.id, urgency)).copied().unwrap_or(0)
     }
+}
+
+#[test]
+fn no_disk_is_drawn_for_a_hand_over_that_the_disks_which_stay_cannot_improve() {
+    use allback_protocol::tables::{Digest, Likeness};
+
+    let bank = allback_protocol::BankId::FIRST;
+    let (worker, table) = (|serial| WorkerId { bank, serial }, TableId::new(bank, 0));
+    let disk =
+        |n: u32| Disk { id: DiskId(n.into()), address: format!("m{n}:1"), domain: n.to_string() };
+    let (mut list, mut catalog) = (DiskList::default(), Catalog::default());
+    list.replace(bank, Vec::from_iter((0..3).map(|n| (worker(n), disk(n)))));
+    list.note_leaving(worker(0));
+    let digest = Digest { len: 1, checksum: [0; 32], likeness: Likeness([0; 16]) };
+    catalog.open(table);
+    let disks = Vec::from_iter((0..3).map(DiskId));
+    catalog.apply(crate::Change::Saved(Copies { table, digest, disks }));
+
+    let (mut repairs, mut rng) = (Repairs::default(), Rng::with_seed(1));
+    let placement = Placement { bank, copies: 3, is_informed: true };
+    repairs.inspect(table, catalog.get(table).unwrap(), placement, &list);
+    repairs.orders(&catalog, placement, &mut list, &mut rng, Time::ZERO);
+    assert_eq!((rng, repairs.queue.len()), (Rng::with_seed(1), 0));
 }
