@@ -13,6 +13,8 @@
 
 A clean-up that is put off does not count as waiting work, or Slurm would keep an allocation for it. One that crashes its worker is not put off.
 
+At first `status` then told the operator, for a whole day, to cancel a job that no command knows. Such a wait now has words of its own.
+
 **What is left.** An outage of over a day still leaves the object, with a second event. `cx.excuse()` outlasts any. The children of a clean-up have only their second.
 
 **Test.** `a_cleanup_outlasts_an_outage_of_hours_and_is_given_up_after_a_day`.

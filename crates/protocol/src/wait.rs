@@ -120,6 +120,13 @@ pub enum Need {
     },
     /// A job that is being resumed has not had all of its copy.
     RestOfCopy,
+    /// A clean-up keeps erring. It is in no job that could be cancelled.
+    Cleanup {
+        /// How often it has.
+        errors: u32,
+        /// Names the task, and its last error.
+        reason: String,
+    },
 }
 
 const WORKER: &str = "`allback worker --dir DIR --domain NAME`";
@@ -158,7 +165,7 @@ impl Wait {
             Need::Unhindered { .. } => "hindered",
             Need::Retry { .. } => "parked",
             Need::RestOfCopy => "resuming",
-            Need::Success { .. } => "erring",
+            Need::Success { .. } | Need::Cleanup { .. } => "erring",
             Need::Copy(..) => "copy",
             Need::OwnFolder { .. } => "own_folder",
             Need::Domains { .. } => "domains",
@@ -206,6 +213,9 @@ impl Wait {
             Need::Success { errors, reason } => format!(
                 "a task{} has erred {errors} times, and is being tried again. The last time, {reason}",
                 self.account.map_or(String::new(), |job| format!(" of job {job}"))
+            ),
+            Need::Cleanup { errors, reason } => format!(
+                "a clean-up has erred {errors} times, and is being tried again. The last time, {reason}"
             ),
             Need::Copy(table, disks) if disks.is_empty() => {
                 format!("readers wait for table {table}, of which no sound copy is known")
@@ -354,6 +364,9 @@ impl Wait {
             }
             Need::Success { .. } => {
                 "remove the cause before its tries run out, or run `allback cancel JOB`".into()
+            }
+            Need::Cleanup { .. } => {
+                "remove the cause within a day, or its object is left behind".into()
             }
             Need::Unhindered { .. } => "remove the cause, or run `allback cancel JOB`".into(),
             Need::Copy(table, disks) if disks.is_empty() => {

@@ -1286,3 +1286,19 @@ fn a_frontier_in_thousands_of_tiny_queues_goes_to_disk_and_comes_back() {
         assert_eq!(found, 4 * 1200);
     }
 }
+
+#[test]
+fn nobody_is_told_to_cancel_a_cleanup_that_is_put_off() {
+    let mut story = Story::new(Rules::default());
+    let [Reply::Table(table, _)] = story.ask([object()])[..] else { panic!() };
+    story.commit(Commit { dropped: vec![table], ..Commit::default() });
+    for minute in 0..100 {
+        let err = |task| FailedRun { task, blame: Blame::Task, error: "down".into(), ran_ms: 1 };
+        let erred = Vec::from_iter(story.held().into_iter().map(err));
+        story.commit(Commit { erred, ..Commit::default() });
+        story.apply(Command::Clock { unix_ms: minute * 60_000 });
+    }
+    let (job, need) = story.bank.troubles().pop_first().unwrap();
+    assert!(matches!(story.ask([Request::Cancel(job)])[..], [Reply::Refused(_)]));
+    assert!(matches!(need, Need::Cleanup { .. }), "{need:?}");
+}

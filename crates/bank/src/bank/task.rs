@@ -257,7 +257,11 @@ impl<J> Task<J> {
     pub fn trouble(&self) -> Option<Need> {
         let History { errors, error, hindered: (runs, reason), .. } = self.history.as_deref()?;
         if *errors >= OFTEN_ERRED {
-            return Some(Need::Success { errors: *errors, reason: first_line(error) });
+            let (errors, reason) = (*errors, first_line(error));
+            return Some(match self.is_cleanup() {
+                true => Need::Cleanup { errors, reason },
+                false => Need::Success { errors, reason },
+            });
         }
         (*runs >= OFTEN_HINDERED.into())
             .then(|| Need::Unhindered { runs: *runs, reason: reason.clone() })
