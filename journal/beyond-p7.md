@@ -8,7 +8,7 @@
 | Its machines had notice, but were too starved to hand over before that ended. | Four unoptimised runs at once of `--kinds churn --seed 9403 --banks 4` on two cores, all four. |
 | A SIGTERM is [lost in a restart](bugs/notice-during-a-restart.md). | Found by reading. |
 
-## Why they are limits
+## Why the first two are limits
 
 **Without notice.** Until they go, the three machines give allback the very same inputs as three that stay, so it can do nothing special for their tables. It can only keep more copies of all, and some number of deaths beats any number of copies.
 Quicker repairs shorten the 12 s, and never end the case in which all three go at once.
@@ -16,10 +16,17 @@ Quicker repairs shorten the 12 s, and never end the case in which all three go a
 **With notice.** A hand-over can move at most the notice times the rate that the machine gives it. Until the notice ends, a starved machine looks the same as one that is about to recover, and the worker does the same for both: it stays, and copies.
 It never exits with 0, and `drain --wait` never succeeds, so nobody was told that the disk could go.
 
-**The missed signal.** The program after the `exec` has the very same inputs as one that was never signalled. It goes on, and so gives no exit code 0. When its machine goes, that is a death without notice, which P7 covers like any other.
-`drain` repeats its notice, and is not affected. Unlike the first two, this could be closed, by blocking the signal in every thread from the start. But threads of a user's own program are not ours to set up.
+In both cases the job waits, `status` names the table, and no `done` is given.
 
-In each case the job waits, `status` names the table, and no `done` is given.
+## The missed signal is a bug
+
+We first called it a limit too, since the program after the `exec` has the same inputs as one that was never signalled. But the program before it did get the signal, so it stays a known issue.
+It loses nothing by itself: the worker gives no exit code 0, and P7 covers a death without notice. `drain` repeats its notice, and is not affected.
+
+| way to close it | why it is not built |
+|---|---|
+| Block the signal in every thread from the start | Every process that a user's program starts would inherit the block. |
+| Have each thread block it before the `exec`, from the handler of another signal | That handler may interrupt the first, whose return lifts the block again. Nor can it reach a thread that blocks the other signal. |
 
 ## What else would help
 
