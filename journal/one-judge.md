@@ -32,7 +32,7 @@ A hand-over now first asks the judge's own question, whether the disks that stay
 |---|---|---|---|---|---|
 | optimised | 10,000 | 0 after 8 s | 0 after 6 s | | |
 | optimised | 50,000 | 1 after 33 s | 1 after 32 s | 0 after 26 s and 18 s | |
-| unoptimised | 10,000 | | | 1 after 34 s | 0 after 16 s |
+| unoptimised | 10,000 | | | 1 after 34 s | 0 after 16 s; beside a build and two simulators, 1 after 33 s |
 
 The cells give the exit code. The work still grows with the tables, and every round judges them all again, so the known issue stays for a machine that is slow enough.
 
