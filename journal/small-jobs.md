@@ -95,7 +95,21 @@ Not spreading those of a light job gave 15 s, so there is a second cause, which 
 
 The stories of `sim/tests/small_jobs.rs` each run one seed, and their long tasks all take 5 s, so whole workers come free at one moment. We ran two of them with other seeds.
 
-- **The flood's story** wants the huge job to have 6 to 9 of 16 slots at each of ten looks. In 3 of 10 seeds it had 5 or 10 at one look. Either the flood got idle slots beyond its share, or a worker had just begun four long tasks as it was asked to keep their slots. No run is interrupted, so either lasts for one task.
-- **Lines of nested scopes** on two banks with four slots a worker took under 0.4 s in 139 of 140 seeds, and 0.43 s in one. In a draft without costs one line took 5.1 s, so it met no kept slot. That cause is not known.
+- **The flood's story** wants the huge job to have 6 to 9 of 16 slots at each of ten looks, and each small job to take under 0.4 s. It failed in 6 of 12 seeds, and after an unrelated change in its own. We guessed at idle slots and at chance. A trace of each plan showed the two causes below.
+- **Lines of nested scopes** on two banks with four slots a worker took under 0.4 s in 139 of 140 seeds, and 0.43 s in one. In a draft without costs one line took 5.1 s, so it met no kept slot. That cause is not known: 45 more seeds, half of them with long tasks of 0.6 s and no pause between lines, did not show it.
+
+| the flood's story | seeds that failed | |
+|---|---|---|
+| before | 6 of 12 | The flood had 4 to 8 slots. |
+| a flood's job stays light for its only runs | 2 of 20 | Both had a small job wait 4 s. |
+| heavy jobs go first in idle slots | 6 of 8 | |
+| both | 0 of 32 | |
+
+**A flood lost its slots at each task's end.** A job of one long task became heavy after 2 s, so its slot was no longer kept, and went to the huge job. The flood got another only when a long task next ended.
+Such a job wants nothing more, so it now stays light. At first we counted only the runs that ended after those 2 s. A flood of lines then had 12 or 13 slots for a time, where it had had 9 to 11. Now a second run's end makes it heavy, as before.
+
+**A flood used up the vacant slot.** The leader gave back a spare slot on a worker that had none of the huge job's tasks, and the bank filled it by turns, with a task of the flood. A worker counts a light job's run as being in a kept slot, so the vacant one went to the huge job.
+
+A flood of lines still makes a small job wait now and then: 1.6 s, once in 130 jobs. That was not traced.
 
 `service-giants-calm` failed in its first run here, in a test build on a busy machine. The giant's first task spawned for 0.6 s and was billed for that, but had recorded only the 3 µs before its first spawn. The bill was right. That task now records that it still runs.

@@ -33,6 +33,10 @@ impl HeavyJobs {
         &self.jobs
     }
 
+    pub fn is_contended(&self) -> bool {
+        self.is_contended
+    }
+
     pub fn is_light(&self, job: JobId) -> bool {
         self.is_contended && !self.jobs.contains(&job)
     }

@@ -1005,3 +1005,26 @@ fn results_that_a_cancellation_has_overtaken_are_kept_only_if_it_may_have_come_o
         assert_eq!(finish(&mut first, &mut second, job), (Verdict::Done, told));
     }
 }
+
+#[test]
+fn an_idle_slot_goes_to_a_light_job_only_if_no_heavy_one_waits() {
+    for nth in 0..2 {
+        let [_, mut bank] = two_banks();
+        let jobs = [(); 2].map(|()| {
+            let task = Task::first(bank.ledger.open(), KIND, vec![], &[], identity(&bank));
+            let job = task.job();
+            bank.place_here(Place::Anywhere, task);
+            job
+        });
+        let finding = bank.heavy.compare(&[jobs[nth]].into(), true).unwrap();
+        apply(&mut bank, Command::Heavy(finding));
+        let held = |bank: &Bank| {
+            Vec::from_iter(bank.identities.live[&identity(bank)].tasks.values().map(Task::job))
+        };
+        commit(&mut bank, Commit::default());
+        assert_eq!(held(&bank), [jobs[nth]]);
+        let finished = bank.identities.live[&identity(&bank)].tasks.ids();
+        commit(&mut bank, Commit { finished, ..Commit::default() });
+        assert_eq!(held(&bank), [jobs[1 - nth]]);
+    }
+}

@@ -1,6 +1,6 @@
 //! What a leader tells its callers, when some of them mean harm.
 
-use allback_protocol::commit::{Commit, Request};
+use allback_protocol::commit::{Commit, Request, WorkerDemand};
 use allback_protocol::credential::{Credential, Role};
 use allback_protocol::fleet::Inbox;
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
@@ -98,6 +98,35 @@ fn worker(nonce: u64) -> Profile {
 
 fn asking(requests: Vec<Request>) -> Commit<'static> {
     Commit { requests, ..Commit::default() }
+}
+
+/// A leader whose only worker has four slots, and the first task of a job.
+pub(super) fn leader_with_a_task() -> Server {
+    let mut story = Story::new();
+    story.call(1, Role::Worker, Caller::Joining(Profile { slots: 4, ..worker(1) }));
+    let submit = Request::Submit {
+        name: "job".into(),
+        type_name: "task".into(),
+        kind: allback_protocol::kind::Kind(8),
+        tables: Default::default(),
+        likeness: None,
+        payload: Default::default(),
+        keeps_lemmas: false,
+        parks: false,
+        call: None,
+        earliest: Vec::new(),
+        extra_slots: 0,
+        patience_ms: None,
+        sticky: None,
+        options: Default::default(),
+    };
+    let demand = WorkerDemand { width: 4, want: 4 };
+    story.commit(1, Role::Worker, 1, Commit { demand, ..Commit::default() });
+    story.call(2, Role::Operator, Caller::Joining(client(2)));
+    let mut sent = story.commit(2, Role::Operator, 1, asking(vec![submit]));
+    sent.extend(story.run(2));
+    assert!(sent.iter().any(|(_, it)| matches!(it, FromBank::Deliveries { .. })), "{sent:?}");
+    story.server
 }
 
 #[test]

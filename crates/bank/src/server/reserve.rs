@@ -268,3 +268,21 @@ fn order_for(bank: &Bank, seat: &Seat) -> Keep {
     let jobs = bank.identities.live[&seat.worker].tasks.counts().iter().map(|(job, _)| job);
     Keep { slots: seat.asked, light: jobs.filter(|it| !bank.heavy.jobs().contains(it)).collect() }
 }
+
+#[test]
+fn the_slot_of_a_job_that_has_just_become_heavy_never_passes_for_vacant() {
+    let mut server = super::caller_stories::leader_with_a_task();
+    let (bank, workers) = (&mut server.state.bank, &mut server.leader.as_mut().unwrap().workers);
+    let (&worker, identity) = bank.identities.live.first_key_value().unwrap();
+    let (job, _) = identity.tasks.counts().iter().next().unwrap();
+    let finding = bank.heavy.compare(&[job].into(), true).unwrap();
+    bank.apply(&allback_protocol::codec::encode(&Command::Heavy(finding)));
+    workers.get_mut(&worker).unwrap().line.as_mut().unwrap().keeping.kept = 1;
+    // The second order has left the job out, and the worker has yet to answer it.
+    for light in [vec![job], vec![]] {
+        let line = workers.get_mut(&worker).unwrap().line.as_mut().unwrap();
+        line.keeping.order = Keep { slots: 3, light };
+        let seat = look_at_workers(bank, workers).pop_first().unwrap().1.seats[0];
+        assert_eq!((seat.kept, seat.taken), (0, 0));
+    }
+}

@@ -61,6 +61,8 @@ struct Record {
     /// Rises while the job has its share and wants more, and otherwise falls.
     greed: Duration,
     is_heavy: bool,
+    /// How many of its runs have ended.
+    runs: u32,
     /// The turn since which it has waited.
     since: u64,
     /// How many of its runs in a row were brief, and how long those have lately taken.
@@ -88,6 +90,7 @@ impl Reserve {
     /// Learns how long some runs took.
     pub fn record(&mut self, Runs { job, count, longest }: Runs) {
         let Some(record) = self.jobs.get_mut(&job) else { return };
+        record.runs = record.runs.saturating_add(count);
         let run = longest.min(RESERVE_LASTS.1);
         // One long run among many short ones is what a light job would wait behind, so this falls slowly.
         let follow =
@@ -138,7 +141,8 @@ impl Reserve {
     /// Finds out which jobs are heavy.
     fn judge(&mut self, owners: &[Owner], slots: u32, elapsed: Duration, now: Time) {
         let (mut wanted, mut has_heavy) = (0, false);
-        for &Portion { demand, share, .. } in owners.iter().flat_map(|owner| &owner.jobs) {
+        let jobs = owners.iter().flat_map(|owner| owner.jobs.iter().map(|job| (job, owner.floods)));
+        for (&Portion { demand, share, .. }, floods) in jobs {
             // A new leader goes on from what the last one found.
             let record = self.jobs.entry(demand.job).or_insert(Record {
                 greed: if demand.is_heavy { HEAVY_AFTER } else { Duration::ZERO },
@@ -157,8 +161,13 @@ impl Reserve {
             } else {
                 record.greed.saturating_sub(elapsed)
             };
-            record.is_heavy =
-                record.greed == HEAVY_AFTER || record.is_heavy && !record.greed.is_zero();
+            // In a flood, a job that may be on its only runs stays light, so that their slots are kept for the next.
+            let may_be_ending = floods
+                && !demand.is_heavy
+                && demand.tasks <= demand.running
+                && record.runs <= demand.running;
+            record.is_heavy = record.greed == HEAVY_AFTER && !may_be_ending
+                || record.is_heavy && !record.greed.is_zero();
             record.is_present = true;
             has_heavy |= record.is_heavy && demand.is_heavy;
             wanted += u64::from(demand.tasks);

@@ -81,3 +81,15 @@ fn a_job_becomes_heavy_by_having_its_share_and_not_by_waiting_or_lasting() {
         assert_eq!(fleet.reserve.heavy().count(), 1 + usize::from(is_heavy), "{running}");
     }
 }
+
+#[test]
+fn a_job_of_a_flood_becomes_heavy_only_if_it_goes_on_after_its_run() {
+    let mut fleet = Fleet::full();
+    let flood = Vec::from_iter((1..1000).map(|n| job(n, 1, (n == 1).into(), (n > 1).into())));
+    let run = Runs { job: flood[0].job, count: 1, longest: Duration::from_secs(5) };
+    for is_heavy in [false, false, true] {
+        fleet.run(2 * HEAVY_AFTER, &flood);
+        assert_eq!(fleet.reserve.heavy().any(|job| job == run.job), is_heavy);
+        fleet.reserve.record(run);
+    }
+}
