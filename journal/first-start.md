@@ -19,7 +19,8 @@ It shows only that nothing *in the folders* can. The cause of the third was that
 | **A right in the machine's memory, which is used once** | Chosen. `create` and `restore` work as before, unless a reboot or another container comes between them and the start. |
 
 `create` and `restore` put a file in `/dev/shm`, and its random name in the folder. So a folder may be moved or copied, and all its copies share one right.
-A right that root has made can be spent by any user, since the fleet guide creates as root and runs as `allback`. Another user of the machine could thus destroy it, which only makes the bank wait. That user could also make it anew, which matters only beside an image.
+The fleet guide creates as root and runs as `allback`. So the file is in a folder that every user can write to and no other can list, and whoever can read its name can spend it.
+At first the file itself was writable, by all if root had made it. Any user could then destroy it, or make it anew for an image. And if an ordinary user had made it, the service's user could neither use nor renew it, not even with root's help.
 
 **The right is needed only to count on an empty folder.** If every seat has a log, the ordinary roll call is safe. So `up` needs none: it writes the first entry into every folder.
 Nor does a restore of all the folders, on any machine. A bank of one seat needs none either. Its early image is an old disk, of which it bears none, and looks just like a sound one after a reboot.
@@ -31,6 +32,7 @@ Nor does a restore of all the folders, on any machine. A bank of one seat needs 
 
 **Our wrong guesses.** One right seemed enough for a restore. But a folder that was restored and then overlooked keeps its right for ever. And it seemed better to spend a right at the first entry, so that a roll call which fails could be repeated.
 But a seat that answers and never gets that entry then keeps its right, and with the overlooked one makes a majority. So the caller remembers which empty *process* was excused, and can call again.
+The price is a wait for `disk-gone` if a restored replica, or the empty one, is killed in that roll call: 7 of 16 kills that were aimed at it.
 
 ## The emblems
 
@@ -52,4 +54,4 @@ The emblems are an optional field of the portable state. Banks that have run hav
 
 `models/src/first_start.rs` has 132 states for a new bank and 14,642 for a restored one. It catches the old rule for each, both wrong guesses, and a restore without emblems.
 It leaves out terms, so `crates/consensus/tests/first_start.rs` tells the same stories with the real code, and kills a replica at 150 moments of a founding.
-The simulator's banks are founded with the right. It restores no backup.
+The simulator's banks are founded with the right. It restores no backup, and both renew the right at once after a power loss, so one story cuts the power at 150 moments without that.

@@ -5,7 +5,7 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use crate::error::{At, Error};
@@ -17,6 +17,8 @@ const NOTE: &str = "first-start";
 /// The right of one folder, which the machine may or may not have.
 pub(crate) struct Right {
     note: PathBuf,
+    /// A folder that all users can write to and only its owner can list, so that the right is theirs who can read the note.
+    cover: PathBuf,
     path: PathBuf,
 }
 
@@ -36,7 +38,9 @@ impl Right {
     pub fn grant(dir: &Path) -> Result<(), Error> {
         let note = dir.join(NOTE);
         let mut file = File::create(&note).at(&note)?;
-        write!(file, "{:016x}", random()).and_then(|()| file.sync_all()).at(&note)?;
+        write!(file, "{:016x} {:016x}", random(), random())
+            .and_then(|()| file.sync_all())
+            .at(&note)?;
         File::open(dir).and_then(|it| it.sync_all()).at(dir)?;
         if let Err(error) = allow_first_start(dir) {
             tracing::warn!("this bank's first start can count on no empty folder: {error}");
@@ -47,39 +51,38 @@ impl Right {
     /// The right that `dir` names, unless it has been spent.
     pub fn of(dir: &Path) -> Option<Right> {
         let note = dir.join(NOTE);
-        let number = u64::from_str_radix(&fs::read_to_string(&note).ok()?, 16).ok()?;
-        let path = Path::new(SHARED_MEMORY).join(format!("allback-first-start-{number:016x}"));
-        Some(Right { note, path })
+        let text = fs::read_to_string(&note).ok()?;
+        let (name, secret) = text.split_once(' ')?;
+        let [name, secret] = [name, secret].map(|it| u64::from_str_radix(it, 16).ok());
+        let cover = Path::new(SHARED_MEMORY).join(format!("allback-first-start-{:016x}", name?));
+        Some(Right { note, path: cover.join(format!("{:016x}", secret?)), cover })
     }
 
-    /// Whether the machine has it, and this user could spend it.
+    /// Whether the machine has it.
     pub fn is_held(&self) -> bool {
-        self.open().and_then(|file| file.metadata()).is_ok_and(|it| it.len() > 0)
+        self.path.exists()
     }
 
     pub fn spend(self) -> Result<(), Error> {
         // Even if it comes back after a power loss, the note alone entitles to nothing.
         _ = fs::remove_file(&self.note);
-        // Only its owner can delete it.
-        self.open().map_or(Ok(()), |file| file.set_len(0)).at(&self.path)?;
-        _ = fs::remove_file(&self.path);
+        if let Err(error) = fs::remove_file(&self.path)
+            && self.is_held()
+        {
+            return Err(error).at(&self.path);
+        }
+        // Only its owner can delete this.
+        _ = fs::remove_dir(&self.cover);
         Ok(())
     }
 
     fn hold(&self) -> io::Result<()> {
-        ensure_in_memory(Path::new(SHARED_MEMORY))?;
-        let mut file = self.open().or_else(|_| File::create_new(&self.path))?;
-        // Root often prepares a folder for a service's user, and cannot know who that is.
-        let mode = if rustix::process::geteuid().is_root() { 0o666 } else { 0o600 };
-        _ = file.set_permissions(Permissions::from_mode(mode));
-        file.write_all(b"1")
-    }
-
-    fn open(&self) -> io::Result<File> {
-        File::options()
-            .write(true)
-            .custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK)
-            .open(&self.path)
+        // One user often prepares a folder for a service's, and cannot know who that is.
+        if fs::create_dir(&self.cover).is_ok() {
+            fs::set_permissions(&self.cover, Permissions::from_mode(0o733))?;
+        }
+        ensure_in_memory(&self.cover)?;
+        File::create_new(&self.path).map(drop)
     }
 }
 

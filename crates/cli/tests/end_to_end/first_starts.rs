@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 
 use serde_json::Value;
 
@@ -35,6 +36,56 @@ fn an_image_of_a_new_banks_folder_founds_it_only_if_an_operator_says_so() {
     allow(&dir(1)).assert_error("awaits no first start");
     allow(&dir(0)).json();
     connect(&all);
+}
+
+#[test]
+fn a_new_bank_starts_as_another_user_than_its_creator() {
+    found_as_another_user(54321);
+}
+
+#[test]
+fn a_stranger_can_neither_destroy_nor_renew_the_right_that_root_has_made() {
+    found_as_another_user(0);
+}
+
+/// A third user writes to whatever it finds in shared memory, before the start and after it.
+fn found_as_another_user(creator: u32) {
+    // A shared memory of its own keeps that user from the other tests.
+    let script = r#"
+        mount -t tmpfs tmpfs /dev/shm; cd /dev/shm; cp "$0" allback
+        as() { user=$1; shift; setpriv --reuid $user --regid $user --clear-groups "$@"; }
+        meddle() { as 54323 sh -c "for it in allback-first*/* allback-first*; do $1; done" || true; }
+        start() {
+            chown -R 54322 data; pids=
+            for seat in $(echo $2 | tr , ' '); do
+                setpriv --reuid 54322 ./allback bank --listen $seat --dir data/$seat & pids="$pids $!"
+            done
+        }
+        mkdir -m 777 data; as $1 ./allback bank create --peers $2 --dir data/${2%%,*}
+        cp -a data image
+        meddle 'truncate -c -s 0 $it; rm -rf $it'
+        start "$@"
+        ./allback status --join $2 --connect-timeout 30s
+        kill -9 $pids; wait; rm -r data; mv image data
+        meddle 'echo 1 >$it'
+        start "$@"
+        until ./allback status --json --join $2 --connect-timeout 5s >said; do
+            grep -q first_start said && exit
+        done
+        exit 1"#;
+    let isolated = |script: &str| {
+        let mut sh = Command::new("unshare");
+        sh.args(["--mount", "--pid", "--fork", "--kill-child", "sh", "-ec", script, ALLBACK]);
+        sh.env_remove("ALLBACK_JOIN").env_remove("ALLBACK_CREDENTIALS");
+        sh
+    };
+    if run(&mut isolated("setpriv --reuid 54321 true")).code != Some(0) {
+        return;
+    }
+    let _turn = Turn::take();
+    let seats = [(); 3].map(|()| free_address()).join(",");
+    let ran = run(isolated(script).args([creator.to_string(), seats]));
+    assert_eq!(ran.code, Some(0), "{}\n{}", ran.stdout, ran.stderr);
 }
 
 #[test]
