@@ -32,6 +32,25 @@ fn a_kill_at_any_moment_of_the_founding_needs_no_operator() {
 }
 
 #[test]
+fn a_power_loss_at_any_moment_of_the_founding_needs_an_operator_only_for_an_empty_folder() {
+    for moment in 0..150 {
+        let mut cluster = Cluster::new(moment, 3, 0);
+        cluster.run(ms(moment / 3));
+        (0..3).for_each(|n| cluster.power_off(n));
+        let has_note = std::mem::take(&mut cluster.machines[0].may_start);
+        let has_empty_folder = cluster.machines.iter().any(|it| it.disk.saved.is_blank());
+        cluster.start_all();
+        if has_empty_folder {
+            expect_no_leader(&mut cluster);
+            assert_eq!(cluster.process(0).consensus.need(), Some(Need::FirstStart));
+            assert!(has_note, "`first-start` would be refused");
+            cluster.consensus(0).allow_first_start();
+        }
+        cluster.expect_health(3, ms(3000));
+    }
+}
+
+#[test]
 fn a_restore_does_without_a_backup_even_on_slow_disks() {
     for seed in 0..20 {
         let (mut cluster, backup) = backed_up(seed);
