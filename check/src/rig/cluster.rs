@@ -473,6 +473,7 @@ impl Cluster {
                 "--peers",
                 &peers,
             ])?;
+            self.nodes[first].disk()?.keep_early_image()?;
         }
         let (patient, mut census) = (format!("{join} --connect-timeout 10m"), BTreeSet::new());
         for (bank, i) in (0..banks).flat_map(|bank| (0..workers).map(move |i| (bank, i))) {

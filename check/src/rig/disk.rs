@@ -80,8 +80,21 @@ impl Disk {
     }
 
     pub fn restore(&self) -> Result<()> {
+        self.put_back("backup")
+    }
+
+    /// Keeps a copy of a folder in which a bank has just been created.
+    pub fn keep_early_image(&self) -> Result<()> {
+        system(&format!("cp -a {0}/data {0}.early", self.root), "")
+    }
+
+    pub fn restore_early_image(&self) -> Result<()> {
+        self.put_back("early")
+    }
+
+    fn put_back(&self, copy: &str) -> Result<()> {
         self.empty()?;
-        system(&format!("cp -a {0}.backup {0}/data", self.root), "")?;
+        system(&format!("cp -a {0}.{copy} {0}/data", self.root), "")?;
         self.sync()
     }
 

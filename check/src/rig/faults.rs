@@ -132,6 +132,9 @@ pub enum Fault {
     /// A power loss of a bank. Its leader's seat stays empty for so long, and then gets an empty disk, which
     /// is not enough until the old one is declared gone.
     LateSeat(Ms),
+    /// A power loss of a bank whose seats have never moved. Its first folder comes back as `create` left it, and for so
+    /// long the others are empty.
+    EarlyImage(Ms),
     /// A power loss of a bank, which cannot hear one of the other banks for so long.
     RestartApart(Ms),
     /// Each one's wall clock is set off by up to this many seconds, either way, and stays so.
@@ -335,6 +338,10 @@ impl Strike<'_> {
             Fault::LateSeat(ms) => {
                 let bank = self.bank;
                 self.hit(Who::Bank, |c, seats| late_seat(c, bank, seats, ms))
+            }
+            Fault::EarlyImage(ms) => {
+                let (bank, seats) = (self.bank, self.cluster.of_bank(self.bank, Role::Replica));
+                self.record(&seats, |c| early_image(c, bank, &seats, ms))
             }
             Fault::RestartApart(ms) => {
                 let (bank, others) = (self.bank, self.cluster.rng.u16(1..self.cluster.banks));
@@ -1000,6 +1007,19 @@ fn late_seat(cluster: &mut Cluster, bank: u16, seats: &[usize], ms: Ms) -> Resul
     cluster.restart(late)?;
     demand(cluster, bank, Conduct::Waits, 1_000)?;
     declare_gone(cluster, bank, late, others)
+}
+
+/// The folders are those of a new bank, so only the machine's memory shows that it has run.
+fn early_image(cluster: &mut Cluster, bank: u16, seats: &[usize], ms: Ms) -> Result<()> {
+    let (founder, others) = seats.split_at(1);
+    switch_off(cluster, seats)?;
+    disks(cluster, others, Disk::back_up)?;
+    disks(cluster, others, Disk::empty)?;
+    disks(cluster, founder, Disk::restore_early_image)?;
+    cluster.restart(seats)?;
+    demand(cluster, bank, Conduct::Waits, ms)?;
+    cluster.kill(others)?;
+    disks(cluster, others, Disk::restore).and_then(|()| cluster.restart(others))
 }
 
 /// Tells `others` that these disks are gone. The commands run at once, since none ends without a leader.

@@ -247,6 +247,7 @@ pub const FULL: &[Scenario] = &[
     scenario("write-off-everything", THREE_BANKS, 1, &[WriteOff(1_000), Calm(5_000), Crash(Leader)]),
     scenario("twins", USUAL, 4, &[Duplicate(Worker, 6_000)]),
     scenario("restores", USUAL, 2, &[Restore, PowerLoss(Everything)]),
+    scenario("early-images", USUAL, 2, &[EarlyImage(4_000)]),
     scenario("limping", USUAL, 3, &[Limp]),
     scenario("disks-gone", Layout { spares: 1, ..USUAL }, 2, &[DiskGone]),
     scenario("disks-in-a-row", ONE_BANK, 2, &[
