@@ -985,8 +985,14 @@ fn cleanups_that_fall_due_together_share_a_job_only_with_those_of_their_kind() {
 fn a_cleanup_outlasts_an_outage_of_hours_and_is_given_up_after_a_day() {
     for (outage_hours, runs, reports) in [(20, 1, 1), (26, 0, 2)] {
         let mut story = Story::new(Rules::default());
-        let [Reply::Table(table, _)] = story.ask([object()])[..] else { panic!() };
-        story.commit(Commit { dropped: vec![table], ..Commit::default() });
+        let [Reply::Table(read, _)] = story.ask([Request::OpenTable])[..] else { panic!() };
+        let cleanup =
+            Some(Cleanup { kind: KIND, tables: [read].into_iter().collect(), payload: Vec::new() });
+        let object = Contents { references: Vec::new(), cleanup, job: None };
+        let [Reply::Table(table, _)] = story.ask([Request::OpenTableWith(object)])[..] else {
+            panic!()
+        };
+        story.commit(Commit { dropped: vec![table, read], ..Commit::default() });
         let (mut unix_ms, mut tries) = (0, 0);
         story.apply(Command::Clock { unix_ms });
         while unix_ms < outage_hours * 3_600_000 {
@@ -999,7 +1005,9 @@ fn a_cleanup_outlasts_an_outage_of_hours_and_is_given_up_after_a_day() {
             story.apply(Command::Clock { unix_ms });
         }
         assert!(tries < 100, "{tries} tries");
+        assert_eq!(story.bank.catalog.len(), runs, "it keeps its table until it is given up");
         assert_eq!(story.finish_all(), runs);
+        assert_eq!(story.bank.catalog.len(), 0);
         let events = story.bank.events(0);
         let failures = events.filter(|it| matches!(it.kind, EventKind::CleanupFailed { .. }));
         assert_eq!(failures.count(), reports);
