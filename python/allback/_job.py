@@ -25,6 +25,7 @@ from . import (
     _paths,
     _poison,
     _program,
+    _read_only,
     _reading,
     _settings,
 )
@@ -232,6 +233,7 @@ def _load_program(copy: str, modules: list[str]) -> None:
 def _enter(copy: str, folder: str, path: list[str]) -> None:
     os.chdir(copy + folder)
     _paths.enter(copy)
+    _read_only.refuse_writes(copy)
     _copy.divert_logs(copy, lambda: _modules.is_loading)
     # An interpreter that a task starts must not find the originals first.
     if originals := os.environ.get("PYTHONPATH"):

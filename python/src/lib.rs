@@ -1,6 +1,7 @@
 //! `allback._native`: the Rust library as Python sees it. The package in `allback/` makes it
 //! pleasant, and `allback/_native.pyi` gives its types. Neither knows anything of credit.
 
+mod audit;
 mod awaited;
 mod client;
 mod context;
@@ -21,10 +22,10 @@ mod writer;
 mod _native {
     #[pymodule_export]
     use crate::{
-        awaited::Bell, awaited::Pending, client::Client, client::close_clients, context::Context,
-        digest::Digester, digest::objects_in, program::Program, program::is_private_key,
-        settings::JobOptions, table::TableRef, worker::connect, worker::serve,
-        writer::PendingTable, writer::Writer,
+        audit::audit, awaited::Bell, awaited::Pending, client::Client, client::close_clients,
+        context::Context, digest::Digester, digest::objects_in, program::Program,
+        program::is_private_key, settings::JobOptions, table::TableRef, worker::connect,
+        worker::serve, writer::PendingTable, writer::Writer,
     };
 
     #[pymodule_export]

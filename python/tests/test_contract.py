@@ -351,6 +351,35 @@ def test_what_a_task_makes_of_its_files_can_be_written(bare, copy, tmp_path_fact
     assert (to / "a").read_text() == "12\n"
 
 
+@pytest.mark.parametrize(
+    "write",
+    [
+        "open('parsetab.py', 'w')",
+        "open('rules.py', 'r+')",
+        "pathlib.Path('cache').absolute().touch()",
+        "os.makedirs('cache/inner', exist_ok=True)",
+        "tempfile.TemporaryFile(dir='.')",
+        "os.replace('rules.py', 'other.py')",
+        "os.remove('rules.py')",
+        "os.symlink('rules.py', 'other.py')",
+        "shutil.rmtree('base')",
+    ],
+)
+def test_a_library_can_do_without_writing_beside_the_code(bare, write):
+    put({"rules.py": "N = 1", "base/a": ""})
+    start = f"""
+import shutil, tempfile
+def attempt():
+    with tempfile.TemporaryDirectory() as own: os.makedirs(own + "/base/a")
+    try: os.mkdir("base")
+    except FileExistsError: pass
+    try: {write}
+    except PermissionError: return os.access(".", os.W_OK), os.access("rules.py", os.R_OK)
+"""
+    answer = "attempt(), sorted(glob.glob('**', recursive=True)), open('rules.py').read()"
+    assert ask(bare, answer, start) == "((False, True), ['base', 'base/a', 'rules.py'], 'N = 1')"
+
+
 def test_a_task_that_writes_among_its_files_is_told_why_it_cannot(bare):
     assert "a job's files are read-only" in ask(bare, "open('out.txt', 'w').write('lost')")
 

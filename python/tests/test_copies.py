@@ -132,8 +132,10 @@ PROVER = """
 
 
 def delete_problems(worker):
-    [problem] = [it for copy in copies_of(worker) for it in Path(copy).rglob("*.cnf")]
-    problem.unlink()
+    problems = [it for copy in copies_of(worker) for it in Path(copy).rglob("*.cnf")]
+    assert problems
+    for problem in problems:
+        problem.unlink(missing_ok=True)
 
 
 @pytest.mark.parametrize("fault", [lose_the_machine, delete_problems])
@@ -149,7 +151,14 @@ def test_a_prover_finds_its_files_by_a_path_that_it_has_passed_on(tmp_path_facto
         assert cluster.job("job").wait(120).counters["problems"] == 2
 
 
-def test_provers_of_two_workers_do_not_overwrite_each_others_files():
+def submit_prover(cluster, *arguments):
+    words = ["-m", "allback", "submit", "job", "first", "--program", ".", "--", "sh", "run.sh"]
+    output(*words, *map(str, arguments), env=join_env(cluster))
+    return cluster.job("job")
+
+
+@pytest.mark.parametrize("shipped", [{}, {"query": "0"}], ids=["new", "shipped"])
+def test_provers_of_two_workers_do_not_overwrite_each_others_files(shipped):
     prover = """
         echo allback 2 first square
         while read -r _ n type _ _ x; do
@@ -161,11 +170,39 @@ def test_provers_of_two_workers_do_not_overwrite_each_others_files():
             echo $n done
         done
     """
-    put({"run.sh": prover})
+    put({"run.sh": prover, **shipped})
     with allback.LocalCluster(3) as cluster:
-        words = ["-m", "allback", "submit", "job", "first", "--program", ".", "--", "sh", "run.sh"]
-        output(*words, env=join_env(cluster))
-        assert cluster.job("job").wait(120).counters["sum"] == 650
+        assert submit_prover(cluster).wait(120).counters["sum"] == 650
+
+
+def test_a_prover_that_writes_goes_on_while_its_worker_is_paused(tmp_path_factory):
+    prover = """
+        echo allback 2 first
+        while read -r _ n _; do
+            echo 1 >query
+            mkdir $1/begun && sleep 1 && kill -STOP $PPID && echo $PPID >$1/paused && sleep 600
+            echo "$n add sum $(cat query)" && echo $n done
+        done
+    """
+    put({"run.sh": prover})
+    outside = tmp_path_factory.mktemp("outside")
+    with allback.LocalCluster(2) as cluster:
+        try:
+            assert submit_prover(cluster, outside).wait(60).counters["sum"] == 1
+        finally:
+            os.kill(int((outside / "paused").read_text()), signal.SIGCONT)
+
+
+@pytest.mark.parametrize("fault", [lose_the_machine, delete_problems])
+def test_a_path_in_a_table_outlasts_a_workers_own_copy(tmp_path_factory, fault):
+    put({"run.sh": PROVER, "problems/a.cnf": "", "path": "an earlier run's"})
+    outside = tmp_path_factory.mktemp("outside")
+    with allback.LocalCluster(1) as cluster:
+        job = submit_prover(cluster, outside)
+        within(60, lambda: (outside / "begun").exists() and job.status().tasks)
+        fault(*pids(cluster.dir, "worker"))
+        (outside / "go").touch()
+        assert job.wait(120).counters["problems"] == 2
 
 
 def test_a_path_in_any_form_leads_to_the_files_after_a_placeholder_was_used(tmp_path_factory):

@@ -278,7 +278,7 @@ pub enum Error {
     Voided(String),
     /// Several workers of a machine cannot share a copy that a prover writes in. The task runs again.
     #[error(
-        "the prover writes in its folder, so only one worker of each machine runs it. Have it write in a temporary folder"
+        "the run does not count: the prover writes in its folder, so each worker now gets its own copy of that"
     )]
     Crowded,
     /// The worker's disk is full or failing. The task runs again.

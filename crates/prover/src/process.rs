@@ -19,7 +19,7 @@ use std::sync::{Arc, Once};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use allback::{Context, Lent, MAX_PAYLOAD_BYTES, Mapped, TableRef, TableWriter};
+use allback::{Context, Lent, MAX_PAYLOAD_BYTES, Mapped, TableRef};
 use rustix::event::epoll;
 use rustix::io::Errno;
 use rustix::net::{
@@ -333,7 +333,7 @@ impl Process {
     pub fn hear_bytes(
         &mut self,
         mut len: u64,
-        to: &mut TableWriter,
+        to: &mut impl Write,
         is_cancelled: IsCancelled,
     ) -> Result<(), Error> {
         let mut piece = vec![0; len.min(PIECE_BYTES) as usize];

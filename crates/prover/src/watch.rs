@@ -24,7 +24,7 @@ use crate::outline::IGNORE;
 use crate::program::{File, Kind, Program};
 use crate::watcher::Watcher;
 use crate::wire::{WIRES, Wire};
-use crate::writers::Writers;
+use crate::writers::Allowed;
 
 /// A file or folder that is a placeholder has this in its mode, so that our own code can keep away from it.
 pub(crate) const SIGN: u32 = libc::S_ISVTX;
@@ -50,8 +50,9 @@ pub(crate) struct Watch {
     watches: Vec<i32>,
     links: Vec<PathBuf>,
     wire: Option<Wire>,
-    /// Only a prover may add files.
-    writers: Option<Writers>,
+    allowed: Allowed,
+    /// If this is on a worker's own copy: that on the common one, into which a table's paths lead.
+    pub common: Option<Arc<Watch>>,
 }
 
 #[derive(Default)]
@@ -63,6 +64,8 @@ struct Seen {
     damage: OnceLock<String>,
     /// Whether a prover has added a file.
     has_grown: AtomicBool,
+    /// Whether the damage is of a kind that a prover may do in its worker's own copy.
+    is_overwritten: AtomicBool,
     walk: Mutex<Walk>,
     is_walking: AtomicBool,
 }
@@ -86,6 +89,7 @@ struct Stamp(u64, Option<SystemTime>);
 pub(crate) struct Witness {
     watch: Arc<Watch>,
     uses_before: u64,
+    common: Option<Box<Witness>>,
 }
 
 impl Watch {
@@ -95,11 +99,11 @@ impl Watch {
         (folder, top): (&Path, &Path),
         origin: &'static Path,
         watcher: Arc<Watcher>,
-        writers: Option<Writers>,
+        allowed: Allowed,
     ) -> io::Result<Watch> {
-        let (seen, watches, links, wire) = Default::default();
+        let (seen, watches, links, wire, common) = Default::default();
         let mut watch =
-            Watch { top: top.into(), origin, seen, watcher, watches, links, wire, writers };
+            Watch { top: top.into(), origin, seen, watcher, watches, links, wire, allowed, common };
         // Other workers' drafts come and go in it.
         watch.add(folder, WatchFlags::MOVE_SELF, |_, _| {})?;
         watch.for_changes(program)?;
@@ -136,7 +140,7 @@ impl Watch {
 
     /// Whether no run in this copy can count any more.
     pub fn is_spoilt(&self) -> bool {
-        self.is_damaged() || self.is_crowded()
+        self.is_damaged() || self.is_crowded() || self.common.iter().any(|it| it.is_spoilt())
     }
 
     pub fn is_damaged(&self) -> bool {
@@ -145,11 +149,13 @@ impl Watch {
 
     /// Whether a prover has added a file, and another worker has had the copy too.
     fn is_crowded(&self) -> bool {
-        self.has_grown() && self.writers.as_ref().is_some_and(|it| !it.claim())
+        self.seen.has_grown.load(SeqCst)
+            && matches!(&self.allowed, Allowed::AddingAlone(writers) if !writers.claim())
     }
 
-    pub fn has_grown(&self) -> bool {
-        self.seen.has_grown.load(SeqCst)
+    /// Whether it is spoilt by what would do no harm in a worker's own copy.
+    pub fn needs_own_copy(&self) -> bool {
+        self.is_crowded() || self.seen.is_overwritten.load(SeqCst)
     }
 
     /// When this returns, each use and each change that came before the call has been noted.
@@ -184,7 +190,8 @@ impl Watch {
                 entries.entry(folder).or_default().insert(own.into(), stamp);
             }
         }
-        let may_grow = self.writers.is_some();
+        let may_grow = !matches!(self.allowed, Allowed::Nothing);
+        let may_overwrite = matches!(self.allowed, Allowed::Writing);
         folders.into_iter().try_for_each(|folder| {
             let (path, shown) = (self.top.join(folder), self.origin.join(folder));
             let entries = entries.remove(folder).unwrap_or_default();
@@ -192,7 +199,10 @@ impl Watch {
                 let is_change = event.events().bits() & CHANGES.bits() != 0;
                 let Some(name) = event.file_name().filter(|_| is_change) else { return };
                 let name = OsStr::from_bytes(name.to_bytes());
+                let is_write =
+                    !event.events().intersects(ReadFlags::DELETE | ReadFlags::MOVED_FROM);
                 match entries.get(name) {
+                    Some(_) if is_write && may_overwrite => {}
                     // SQLite opens for writing what it only reads. But a write to a mapping has no other event.
                     Some(&stamp)
                         if event.events().contains(ReadFlags::CLOSE_WRITE)
@@ -200,7 +210,10 @@ impl Watch {
                     // Python's bytecode is no part of a program, and comes and goes by itself.
                     None if name == "__pycache__" => {}
                     None if may_grow => seen.has_grown.store(true, SeqCst),
-                    _ => seen.note_damage(&shown.join(name).display().to_string()),
+                    _ => {
+                        seen.is_overwritten.fetch_or(is_write && may_grow, SeqCst);
+                        seen.note_damage(&shown.join(name).display().to_string())
+                    }
                 }
             })
         })
@@ -315,7 +328,8 @@ fn is_as_unpacked(path: &Path, stamp: Option<Stamp>) -> bool {
 impl Witness {
     pub fn from_now_on(watch: &Arc<Watch>) -> Witness {
         watch.catch_up();
-        Witness { watch: watch.clone(), uses_before: watch.seen.uses.load(SeqCst) }
+        let common = watch.common.as_ref().map(|it| Box::new(Witness::from_now_on(it)));
+        Witness { watch: watch.clone(), uses_before: watch.seen.uses.load(SeqCst), common }
     }
 
     /// Fails if there has been a use or a change. From then on it always does, since a process may remember what it saw.
@@ -323,16 +337,22 @@ impl Witness {
         self.watch.catch_up();
         let seen = &self.watch.seen;
         match seen.damage.get() {
-            _ if !self.has_objection() => Ok(()),
-            _ if self.watch.is_crowded() => Err(Error::Crowded),
+            _ if self.watch.needs_own_copy() => Err(Error::Crowded),
             Some(name) => Err(Error::Damaged(name.clone())),
-            None => Err(Error::LeftBehind(seen.last.lock().clone())),
+            None if self.has_seen_a_use() => Err(Error::LeftBehind(seen.last.lock().clone())),
+            None => self.common.iter().try_for_each(|it| it.ensure_unmisled()),
         }
     }
 
     /// Whether [`Witness::ensure_unmisled`] is known to fail.
     pub fn has_objection(&self) -> bool {
-        self.watch.seen.uses.load(SeqCst) > self.uses_before || self.watch.is_spoilt()
+        self.has_seen_a_use()
+            || self.watch.is_spoilt()
+            || self.common.iter().any(|it| it.has_objection())
+    }
+
+    fn has_seen_a_use(&self) -> bool {
+        self.watch.seen.uses.load(SeqCst) > self.uses_before
     }
 }
 
