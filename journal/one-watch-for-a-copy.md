@@ -28,11 +28,11 @@ Workers also run without privileges, in containers and under Slurm, and one mech
 
 ## What was built
 
-**Any change to what has travelled voids the machine's runs, and the copy is made anew.** So does a new name in a Python program's copy, except `__pycache__`.
-A write is no longer refused and then ignored: its task fails, and names the file. That removed the patches of `shutil`, and the capability that root's tasks gave up and took back.
+**Any change to what has travelled voids the machine's runs, and the common copy is made anew.** So does a new name in a Python program's copy, except `__pycache__`.
+A child's write is no longer refused and then ignored: its task fails, and names the file. That removed the patches of `shutil`, and the capability that root's tasks gave up and took back.
 `submit` has the same watch on the copy in which it imports.
 
-**A use of a placeholder voids the runs and ends their processes, but the copy stays.** So there are no spare copies, and no other path to leak.
+**A use of a placeholder voids the runs and ends their processes, but the copy stays.** So there are no spare copies.
 
 **A walk from outside is no use.** `du` and a task's `find` make the same calls, but only `du` comes from above. So an empty folder, the porch, lies beside the files.
 If the porch and every folder that is a placeholder are each listed once, without a pause of 0.5 s, nothing is voided. Any other pattern is a use, including a walk with one more listing.
@@ -48,21 +48,37 @@ A task's listing could hide only in the microseconds between the walker's openin
 | A turn that lasts until its run ends | One long task holds up a machine, and a `flush` that waits for its own children never ends. |
 | **A turn of 2 s, which grows to twice a voided run's age when nobody was caught** | |
 
-**A prover may still add files, but then one worker of a machine has the copy.** With one path, the provers of two workers with one slot each would overwrite each other's `query`.
-To forbid new files would have broken stored jobs. To allow them would have been a new wrong answer.
+**A prover may still write in its folder.** With one path, the provers of two workers with one slot each would overwrite each other's `query`.
+
+| option | outcome |
+|---|---|
+| Forbid it | Stored jobs would fail. |
+| Allow it | A wrong answer. |
+| One worker of each machine runs it | Built first. A pause of that worker stopped the job, and a prover that overwrote a shipped file failed. |
+| Every worker has its own copy from the start | No prover would have one path, and no edit from outside would be noticed. |
+| **A worker gets its own copy once the common one is crowded or overwritten** | It costs each worker a run. A worker that is alone and only adds files keeps the one path. |
+
+Such a worker still holds and watches the common copy. In a table that its prover puts, the name of its own copy is replaced by the common one's, which has the same length.
+To refuse such a table would have failed every prover that saves a solver's log. A deletion is damage in any copy: a prover that makes the file anew, as SQLite does, would hide it.
+Six programs (shell, Python and C provers, and a Python job) on three workers each got the right sum in all 48 runs, with kills, pauses, deletions, edits, two walks at once, `retry` and `resume`.
+
+**Python's own calls are still refused a write,** so that ply or numba does without its cache. An audit hook does that, and the watch notices whatever gets past it.
+A `deepcopy` took 2.0 times as long with a hook in Python, 1.7 times with a compiled function in `sys.addaudithook`, and 1.3 times with `PySys_AddAuditHook`, which we use. Wrappers of `open` would cost nothing, but miss whoever has kept the original.
 
 ## What it costs
 
 - Each try of a guilty task voids its machine's other runs, uncharged. With spare copies only the first did. A task's tries can span 10 minutes.
 - A job in which 13 tasks each open a placeholder until they are replaced took 93 s, in an unoptimised build on a busy machine. Their tries no longer overlap.
 - A listing of a placeholder is reported 0.5 s late.
-- A Python job fails if a library tries to write beside the code and would have done without. A prover fails if it overwrites a file that has travelled.
-- Provers ignore `--cache-dir`. A prover that writes in its folder uses one worker of each machine, and the others cannot take over while that one is paused.
+- A Python job fails if a child or compiled code tries to write beside the code and would have done without. A prover fails if it deletes a file that has travelled.
+- Python's `open` with an `opener` and a relative path is refused a write even if the opener leads elsewhere.
+- Provers ignore `--cache-dir`.
 
 ## Wrong guesses
 
 - **That a copy in which two workers' provers had written could be made anew at once.** A sum of squares came to 677 instead of 650. The likely cause was a worker that had yet to notice, and started its prover in the new copy. Such a copy now keeps its name until each worker has ended its provers.
 - **That closing a file which was open for writing is a change.** SQLite opens a database so even to read it. But a write to a mapping has no other event, so the file's time decides.
+- **That turns made a test hang with one slot in each worker.** A task that only raises does the same. After four errors its next try waits for the other worker, whose task in that test waited for it to be parked.
 
 ## What is left
 
@@ -70,3 +86,5 @@ To forbid new files would have broken stored jobs. To allow them would have been
   It must be one or the other, so only a mount or a tracer sees both. More names would move that edge, and not remove it.
 - **Links still need times of access in some tmpfs.** Following a link leaves no other trace. A disk keeps none while it is frozen for a snapshot, and a missed look is a wrong answer, so such a worker takes no task and says why.
 - A write to a mapping is noticed only when the file is unmapped, and a write through a hard link from outside the copy not at all. Without allback, either would change the user's original.
+  A link changes only its file's count of links, so to see it takes a watch for each file, and a user may have as few as 8,192.
+- A worker's own copy has another path, which leads nowhere later if a prover has encoded it. An edit of that copy from outside passes for the prover's.

@@ -21,7 +21,7 @@
 //!  watcher    inotify, for that
 //!  wire       the same for a path through a link
 //!  turns      finding out which task has done so
-//!  writers    keeping two workers' provers from writing in one copy
+//!  writers    who may write in which copy
 //!  installed  the provers that a worker was started with
 //!  run        one task's conversation, turned into calls on its `Context`
 //!  message    what a prover can say
