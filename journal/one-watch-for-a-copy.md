@@ -36,7 +36,7 @@ A child's write is no longer refused and then ignored: its task fails, and names
 
 **A walk from outside is no use.** `du` and a task's `find` make the same calls, but only `du` comes from above. So an empty folder, the porch, lies beside the files.
 If the porch and every folder that is a placeholder are each listed once, without a pause of 0.5 s, nothing is voided. Any other pattern is a use, including a walk with one more listing.
-A task's listing could hide only in the microseconds between the walker's opening of that same folder and its first read.
+A walk begins when the copy's own folder is listed, so earlier listings are no part of it.
 
 **Blame comes from turns.** The kernel does not say who has looked, so a voided run is excused. If a task is voided again, excused tasks start one at a time on that machine, and a use during a turn is charged to its task.
 
@@ -78,6 +78,8 @@ A `deepcopy` took 2.0 times as long with a hook in Python, 1.7 times with a comp
 
 - **That a copy in which two workers' provers had written could be made anew at once.** A sum of squares came to 677 instead of 650. The likely cause was a worker that had yet to notice, and started its prover in the new copy. Such a copy now keeps its name until each worker has ended its provers.
 - **That closing a file which was open for writing is a change.** SQLite opens a database so even to read it. But a write to a mapping has no other event, so the file's time decides.
+- **That a task's listing could hide only for microseconds.** A task listed every placeholder, and a walker that came up to 0.5 s later completed the set with the porch. A test failed in 14 of 32 runs on a machine on which something walked `/tmp`.
+  It can still hide if it falls between a walker's arrival and that walker's first placeholder, and the task answers by then.
 - **That turns made a test hang with one slot in each worker.** A task that only raises does the same. After four errors its next try waits for the other worker, whose task in that test waited for it to be parked.
 
 ## What is left

@@ -13,7 +13,7 @@ from . import _native
 WHY = "a job's files are read-only, so write to an absolute path or a temporary folder"
 WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
 # For each audit event: where its arguments have each path that it changes, and the folder that this starts from.
-CHANGES = {
+CHANGES: dict[str, list[tuple[int, int | None]]] = {
     "open": [(0, None)],
     "os.link": [(1, 3)],
     "os.mkdir": [(0, 2)],

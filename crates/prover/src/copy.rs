@@ -315,10 +315,16 @@ mod tests {
         for script in ["du ../..", "find ../..; du ..", "ls -R ../..", "ls ../porch"] {
             assert!(verdict(start, script).is_ok(), "{script}");
         }
-        for script in
-            ["du", "du ..; ls .git/a", "ls .git/a; du ..", "ls ../porch .git", "! grep -r 2 .."]
-        {
-            assert!(matches!(verdict(start, script), Err(Error::LeftBehind(_))), "{script}");
+        for script in [
+            "du",
+            "du ..; ls .git/a",
+            "ls .git/a; du ..",
+            "ls ../porch .git",
+            "du; ls ..; ls ../porch",
+            "! grep -r 2 ..",
+        ] {
+            let verdict = verdict(start, script);
+            assert!(matches!(verdict, Err(Error::LeftBehind(_))), "{script}: {verdict:?}");
         }
     }
 

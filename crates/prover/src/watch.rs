@@ -106,6 +106,8 @@ impl Watch {
             Watch { top: top.into(), origin, seen, watcher, watches, links, wire, allowed, common };
         // Other workers' drafts come and go in it.
         watch.add(folder, WatchFlags::MOVE_SELF, |_, _| {})?;
+        // A walk from outside begins here, so no earlier listing is a part of it.
+        watch.on_listing(folder, |seen| seen.end_walk(&mut seen.walk.lock()))?;
         watch.for_changes(program)?;
         fs::create_dir_all(folder.join(PORCH))?;
         watch.for_listings(&folder.join(PORCH), None)?;
@@ -221,9 +223,14 @@ impl Watch {
 
     fn for_listings(&mut self, path: &Path, shown: Option<String>) -> io::Result<()> {
         let mut walk = self.seen.walk.lock();
-        let (number, mut is_newly_open) = (walk.folders, false);
+        let number = walk.folders;
         walk.folders += 1;
         drop(walk);
+        self.on_listing(path, move |seen| seen.note_listing(number, &shown))
+    }
+
+    fn on_listing(&mut self, path: &Path, note: impl Fn(&Seen) + Send + 'static) -> io::Result<()> {
+        let mut is_newly_open = false;
         // One listing has several accesses, and a walk also opens folders just to climb back.
         self.add(path, WatchFlags::OPEN | WatchFlags::ACCESS, move |seen, event| {
             // One with a name is about something in the folder, which may have travelled.
@@ -232,7 +239,7 @@ impl Watch {
                 is_newly_open = true;
             } else if event.events().contains(ReadFlags::ACCESS) && is_newly_open {
                 is_newly_open = false;
-                seen.note_listing(number, &shown);
+                note(seen);
             }
         })
     }
