@@ -6,6 +6,9 @@ use allback::{Deadline, JobOptions, JobSettings, Weight};
 
 use super::parse_time;
 
+/// Nobody means 30 years from now. A larger number is a time stamp, and the job would never be ended.
+const LONGEST: Duration = Duration::from_secs(1_000_000_000);
+
 /// The settings that an update can change.
 #[derive(clap::Args)]
 #[group(id = "settings")]
@@ -41,7 +44,7 @@ pub fn rows(settings: &JobSettings) -> impl Iterator<Item = [String; 2]> {
 
 fn parse_deadline(text: &str) -> Result<Deadline, &'static str> {
     let date = || humantime::parse_rfc3339(text).ok()?.duration_since(UNIX_EPOCH).ok();
-    let time = || parse_time(text).ok().map(Deadline::In);
+    let time = || parse_time(text).ok().filter(|it| *it < LONGEST).map(Deadline::In);
     (text == "none")
         .then_some(Deadline::Never)
         .or_else(|| date().map(|it| Deadline::AtUnixMs(it.as_millis() as u64)))
