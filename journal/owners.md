@@ -58,6 +58,9 @@ A task whose job is held back lost that aim in the ready queue. That had been ra
 A bank's steady clock stands still during elections and stops, so "by six o'clock" would come late by every outage. The wall clock was chosen. Its price is that a leader whose clock is ahead ends jobs early,
 but only as `failed`, and only those that asked for a deadline. The home looks at deadlines before it closes accounts, so no job is `done` by a later entry. It is no new verdict, so every script that knows `failed` handles it.
 
+A replica at first read the wall clock only as it started, and counted on from there. One that had started a day ahead, and had then been set right, failed a job an hour before its deadline. A day behind, it ended none.
+Its leader now logs how far the clock has been set. To move the entries' own time would have been less code, but leases and pauses go by that, and must not jump under one leader.
+
 An update does what a retry does beside a suspension: it spoils the cut, which begins anew, and it is refused once the job is suspended or while it is being resumed. 5ad6e15e refused it during the whole suspension, which can take hours.
 
 ## Confined credentials, also left out

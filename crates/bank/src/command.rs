@@ -74,7 +74,7 @@ impl Default for Rules {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Command<'a> {
-    /// The leader's wall clock, for events.
+    /// The leader's wall clock, as if nobody had set that since its process began.
     Clock {
         unix_ms: u64,
     },
@@ -227,6 +227,10 @@ pub(crate) enum Command<'a> {
     },
     /// The next [`Command::Clock`] is the first of a new leader.
     NewClock,
+    /// The leader's wall clock has been set, and is so far ahead of its [`Command::Clock`].
+    ClockSet {
+        ahead_ms: i64,
+    },
     /// No worker has had the memory for these tasks for a while.
     FailOutgrown {
         /// Which tasks.

@@ -114,6 +114,9 @@ async fn serve_one_log(options: &Options, notice: &mut Notice) -> Result<Option<
             }
         }
         let (turn, stopwatch) = (Instant::now(), Stopwatch::start());
+        // In this order a delay makes deadlines late, and never early.
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        server.handle_wall_clock(unix_time, started.elapsed());
         while turn.elapsed() < MAX_APPLY_TIME || next_output.is_some() {
             let output = next_output.take().or_else(|| replication.outputs.try_next());
             let Some(output) = output else { break };

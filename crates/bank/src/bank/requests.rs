@@ -287,7 +287,7 @@ impl Bank {
             let is_own = self.jobs.get(id).is_none_or(|it| options.fit_owner(&it.settings.owner));
             return if is_own { Ok(Reply::Job(id)) } else { Err(Refusal::NameTaken) };
         }
-        let settings = JobSettings::new(options, self.events.unix_ms)?;
+        let settings = JobSettings::new(options, self.wall_ms())?;
         // A modest job is never failed for its lemmas, so those that are kept could grow without end.
         if first_task.keeps_lemmas && self.lemmas.is_full(&self.rules) {
             return Err(Refusal::OverLimit(Limit::Lemmas));

@@ -13,6 +13,9 @@ pub(crate) struct SteadyClock {
     now_ms: u64,
     /// What the present leader's clock last said.
     unix_ms: Option<u64>,
+    /// How far that leader's wall clock is ahead of it.
+    #[serde(default)]
+    ahead_ms: i64,
 }
 
 impl SteadyClock {
@@ -25,11 +28,20 @@ impl SteadyClock {
     }
 
     pub(super) fn change_leader(&mut self) {
-        self.unix_ms = None;
+        (self.unix_ms, self.ahead_ms) = (None, 0);
+    }
+
+    pub(super) fn set(&mut self, ahead_ms: i64) {
+        self.ahead_ms = ahead_ms;
     }
 }
 
 impl Bank {
+    /// The leader's wall clock, by which deadlines go. It jumps when it is set.
+    pub(super) fn wall_ms(&self) -> u64 {
+        self.events.unix_ms.saturating_add_signed(self.clock.ahead_ms)
+    }
+
     /// In how many milliseconds the bank needs an entry, to end a pause or a spell.
     pub(crate) fn wakes_in_ms(&self) -> Option<u64> {
         let now_ms = self.clock.now_ms();

@@ -79,6 +79,8 @@ use crate::{Bank, Halt, Rules};
 
 /// How often leases are counted and other upkeep is done.
 const TICK: Duration = Duration::from_millis(50);
+/// A smaller change of the wall clock may be only a delay in reading it.
+const LEAST_CLOCK_STEP_MS: u64 = 1000;
 /// A new leader leaves every worker this much of its lease. A cut may have ended just now, and a worker
 /// must first give up its old link and dial another.
 const LEAST_GRACE: Duration = GIVE_UP.saturating_add(Duration::from_millis(300));
@@ -180,6 +182,8 @@ pub enum BadSnapshot {
 struct ServerState {
     /// When this replica last knew of a leader that had lasted.
     served_at: Option<Time>,
+    /// How far the wall clock has been set ahead since the start.
+    clock_ahead_ms: i64,
     config: ServerConfig,
     bank: Bank,
     links: Links,
@@ -203,6 +207,7 @@ impl Server {
         let (links, replicas, leader, need, successors, lineage) = Default::default();
         let state = ServerState {
             served_at: None,
+            clock_ahead_ms: 0,
             config,
             bank,
             links,
@@ -548,6 +553,17 @@ impl Server {
             self.woke_at = Some(now);
             if let Some(leader) = &mut self.leader {
                 leader.handle_waking(&mut self.state);
+            }
+        }
+    }
+
+    /// Takes what the wall clock says. A machine may start with a wrong time, and have it set right later.
+    pub fn handle_wall_clock(&mut self, unix_time: Duration, now: Time) {
+        let ahead_ms = unix_time.as_millis() as i64 - self.state.unix_ms(now) as i64;
+        if ahead_ms.abs_diff(self.state.clock_ahead_ms) >= LEAST_CLOCK_STEP_MS {
+            self.state.clock_ahead_ms = ahead_ms;
+            if let Some(leader) = &mut self.leader {
+                leader.proposals.push(&Command::ClockSet { ahead_ms });
             }
         }
     }

@@ -72,6 +72,9 @@ impl Leader {
         if leader.doubts() {
             leader.proposals.push(&Command::Doubt);
         }
+        if state.clock_ahead_ms != 0 {
+            leader.proposals.push(&Command::ClockSet { ahead_ms: state.clock_ahead_ms });
+        }
         // This comes first, so that a hello which waits here renews its caller's lease.
         for &worker in state.bank.identities.live.keys() {
             leader.workers.entry(worker).or_default().silent_for = listened;

@@ -1,14 +1,29 @@
 //! Owners, weights and deadlines.
 
-use std::time::Duration;
+use std::fs;
+use std::process::Command;
+use std::time::{Duration, UNIX_EPOCH};
 
-use allback::{Client, ClientOptions, Deadline, Error, Job, JobOptions, JobSettings};
+use allback::{Client, ClientOptions, Deadline, Error, Job, JobOptions, JobSettings, Refusal};
 use serde_json::json;
 
 use crate::harness::*;
 use crate::scheduling::Chore;
 
 const ENDLESS: Chore = Chore::Endless { ms: 10 };
+
+/// While the file `$WRONG` exists, the wall clock is `$HOURS` ahead.
+const WRONG_CLOCK: &str = r#"
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int failed = syscall(SYS_clock_gettime, clock, time);
+    if (clock == CLOCK_REALTIME && !access(getenv("WRONG"), F_OK)) time->tv_sec += 3600 * atoi(getenv("HOURS"));
+    return failed;
+}
+"#;
 
 fn finished(job: &Job) -> u64 {
     job.status().unwrap().tally.finished
@@ -60,6 +75,7 @@ fn settings_outlast_a_repeated_submission_a_stop_and_a_suspension() {
     up.run("update job").assert_error("--weight");
     up.run("update job --weight 0").assert_error("from 0.001 to 1000");
     up.run("update job --deadline soon").assert_error("expected a time");
+    up.run("update job --deadline 1900000000").assert_error("expected a time");
     up.run(&format!("submit long {task} --owner {}", "x".repeat(257))).assert_error("256 bytes");
     up.run("stop --json").json();
     assert_eq!(up.process.finish().code, Some(0));
@@ -72,6 +88,8 @@ fn settings_outlast_a_repeated_submission_a_stop_and_a_suspension() {
     up.run("update job --weight 2").assert_error("suspended");
     let job = client.resume(turn.path("copy")).unwrap();
     assert_eq!(job.status().unwrap().settings, JobSettings { updates: 0, ..before });
+    let stranger = client.with_job_options(JobOptions::new().owner("other"));
+    assert!(matches!(stranger.resume(turn.path("copy")), Err(Error::Refused(Refusal::NameTaken))));
     let other = job.update(JobOptions::new().owner("other")).unwrap_err();
     assert!(other.to_string().contains("owner cannot be changed"), "{other}");
 }
@@ -91,6 +109,37 @@ fn a_job_fails_at_its_deadline() {
     let late = until(Deadline::AtUnixMs(0)).submit("late", &Chore::Nest(0)).unwrap();
     assert!(failure(&late).contains("deadline, 1970"));
     done(&until(Deadline::In(Duration::from_secs(3600))).submit("early", &Chore::Nest(2)).unwrap());
+}
+
+#[test]
+fn deadlines_go_by_a_clock_that_was_set_right_after_the_replica_started() {
+    for hours in ["24", "-24"] {
+        let turn = Turn::take();
+        let [source, library, wrong, dir] =
+            ["clock.c", "clock.so", "wrong", "bank"].map(|it| turn.path(it));
+        fs::write(&source, WRONG_CLOCK).unwrap();
+        let built =
+            run(Command::new("cc").args(["-shared", "-fPIC", "-o"]).arg(&library).arg(source));
+        assert_eq!(built.code, Some(0), "{built:?}");
+        let address = free_address();
+        let create = format!("bank create --bank 0 --peers {address} --dir");
+        assert_eq!(run(allback(&create).arg(&dir)).code, Some(0));
+        fs::write(&wrong, "").unwrap();
+        let mut replica = allback(&format!("bank --bank 0 --listen {address} --dir"));
+        replica.arg(dir).env("LD_PRELOAD", library).env("WRONG", &wrong).env("HOURS", hours);
+        let _replica = Process::start(&mut replica);
+        let client = connect(&address);
+        fs::remove_file(wrong).unwrap();
+
+        let now_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        let submit = |name, ms| {
+            let options = JobOptions::new().deadline(Deadline::AtUnixMs(now_ms + ms));
+            client.with_job_options(options).submit(name, &ENDLESS).unwrap()
+        };
+        let (later, soon) = (submit("later", 3_600_000), submit("soon", 500));
+        eventually("its deadline has ended it", || soon.status().unwrap().verdict.is_some());
+        assert_eq!(later.status().unwrap().verdict, None, "{hours} hours");
+    }
 }
 
 #[test]

@@ -219,7 +219,7 @@ pub(super) fn release(bank: &mut Bank, budget: &mut Budget) {
 
 fn look(
     bank: &Bank,
-    Head { copy, job: record, call, program, options: _ }: &Head,
+    Head { copy, job: record, call, program, options }: &Head,
 ) -> Result<Progress, Refusal> {
     let Some(id) = bank.jobs.named(&record.name) else { return Ok(Progress::Absent) };
     let job = bank.jobs.get(id).expect("it has a name");
@@ -231,6 +231,9 @@ fn look(
     match progress_of(bank, id) {
         _ if job.is_suspended() => job.check_successor(record).and(replace),
         Ok(Progress::Ended(_)) => replace,
+        Ok(Progress::Whole(_)) if !options.fit_owner(&job.settings.owner) => {
+            Err(Refusal::NameTaken)
+        }
         Ok(progress @ Progress::Whole(_)) if is_same_copy => Ok(progress),
         Ok(progress) if is_same_copy && bank.loads.by_job[&id].call == *call => Ok(progress),
         Ok(Progress::Loading { .. }) if is_same_search => replace,
@@ -257,8 +260,7 @@ fn begin(
     let first = FirstTask {
         type_name, kind, payload, tables, likeness, keeps_lemmas, parks, call, extra_slots,
     };
-    let settings =
-        JobSettings { updates: 0, ..record.settings }.with(&options, bank.events.unix_ms)?;
+    let settings = JobSettings { updates: 0, ..record.settings }.with(&options, bank.wall_ms())?;
     bank.jobs.check_room(&first, &bank.rules)?;
     if keeps_lemmas && bank.lemmas.is_full(&bank.rules) {
         return Err(Refusal::OverLimit(Limit::Lemmas));

@@ -24,10 +24,11 @@ pub(in crate::bank) fn update(
     id: JobId,
     options: &JobOptions,
 ) -> Result<Reply, Refusal> {
+    let now_ms = bank.wall_ms();
     let job =
         bank.jobs.running_mut(id).filter(|it| it.fate().is_none()).ok_or(Refusal::HasEnded)?;
     options.fit_owner(&job.settings.owner).then_some(()).ok_or(Refusal::OtherOwner)?;
-    let new = job.settings.clone().with(options, bank.events.unix_ms)?;
+    let new = job.settings.clone().with(options, now_ms)?;
     if new == job.settings {
         return Ok(Reply::Ok);
     }
@@ -45,7 +46,7 @@ pub(in crate::bank) fn update(
 pub(in crate::bank) fn enforce_deadlines(bank: &mut Bank) {
     while !bank.has_parted_with_tables()
         && let Some(&(at, job)) = bank.settings.deadlines.first()
-        && at <= bank.events.unix_ms
+        && at <= bank.wall_ms()
     {
         bank.settings.deadlines.pop_first();
         let deadline = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(at));

@@ -58,7 +58,7 @@ impl KnownSettings {
 /// In how many milliseconds the bank needs an entry, for a deadline.
 pub(super) fn wakes_in_ms(bank: &Bank) -> Option<u64> {
     let (at, _) = bank.settings.deadlines.first().filter(|_| !bank.has_parted_with_tables())?;
-    Some(at.saturating_sub(bank.events.unix_ms))
+    Some(at.saturating_sub(bank.wall_ms()))
 }
 
 pub(super) fn handle(bank: &mut Bank, from: BankId, job: JobId, message: Message) {
