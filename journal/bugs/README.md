@@ -234,6 +234,7 @@ Each says what happened, what found it, and what fixed it.
 - [A bank that was added while another was down made keyed jobs hang](work-for-a-bank-in-doubt.md).
 - [Results that came after a cancellation failed the job](late-results-failed-a-job.md).
 - [Answers that overtook a cancellation failed the job](answers-overtook-a-cancellation.md).
+- [A client's waiting threads spun, and heard no verdict](waiting-threads-spun.md).
 - [A goal kept the proofs of all the ways that ended together](goals-kept-every-proof.md).
 - [A premise that failed after a cancellation erased its results](cancellation-reached-the-graph-late.md).
 - [Offers piled up while the first bank was down, and failed their job](offers-piled-up.md).

@@ -2,11 +2,13 @@ import asyncio
 import gc
 import os
 import signal
-from contextlib import contextmanager
+import threading
+import time
+from contextlib import contextmanager, suppress
 
 import pytest
 from serving import double, held, many, partly_wrong
-from support import pids
+from support import pids, within
 
 import allback
 
@@ -142,3 +144,31 @@ def test_a_loop_that_has_ended_leaves_no_file_open(cluster):
         return len(os.listdir("/proc/self/fd"))
 
     assert files_after(1) + 20 > files_after(100)
+
+
+def test_threads_that_wait_through_an_outage_do_not_spin(tmp_path, monkeypatch):
+    monkeypatch.setenv("ALLBACK_BANKS", "3")
+    gate, verdicts = tmp_path / "gate", []
+
+    async def wait_impatiently(job):
+        for _ in range(40):
+            with suppress(TimeoutError):
+                await asyncio.wait_for(job.wait_async(), 0.2)
+
+    async def all_wait_impatiently(jobs):
+        await asyncio.gather(*map(wait_impatiently, jobs))
+
+    with allback.LocalCluster(3, modules=["serving"], ship=False) as cluster:
+        jobs = [cluster.submit(f"job-{n}", held, str(gate)) for n in range(32)]
+        for job in jobs:
+            wait = threading.Thread(target=lambda job=job: verdicts.append(job.wait().verdict))
+            wait.daemon = True
+            wait.start()
+        # Each call that asks for the list of banks gives up meanwhile, and leaves that to the others.
+        with banks_stopped(cluster):
+            began = time.process_time()
+            asyncio.run(all_wait_impatiently(jobs[:6]))
+            spent = time.process_time() - began
+        gate.touch()
+        assert spent < 2
+        within(60, lambda: verdicts == ["done"] * len(jobs))

@@ -12,6 +12,7 @@ use allback_protocol::commit::Refusal;
 use allback_protocol::message::{Answer, Query};
 use allback_protocol::names::{Matter, Shelf};
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -39,19 +40,13 @@ enum Topic {
 pub(super) struct Homes {
     banks: Banks,
     hints: Arc<Mutex<BTreeMap<Topic, BankId>>>,
-    refreshed_at: Arc<Mutex<Option<Instant>>>,
-    /// Held by the one call that asks for the list of banks. The others wait for it together, as readers.
-    refreshing: Arc<tokio::sync::RwLock<()>>,
+    /// When the list of banks last came, or empty until it comes. One call asks, and the others wait for that together.
+    refreshed_at: Arc<Mutex<Arc<OnceCell<Instant>>>>,
 }
 
 impl Homes {
     pub fn new(banks: Banks) -> Homes {
-        Homes {
-            banks,
-            hints: Arc::default(),
-            refreshed_at: Arc::default(),
-            refreshing: Arc::default(),
-        }
+        Homes { banks, hints: Arc::default(), refreshed_at: Arc::default() }
     }
 
     /// Asks the home of a query's matter, or the first bank if it has none. A refusal is an error.
@@ -97,7 +92,7 @@ impl Homes {
             }
             self.hints.lock().insert(topic, bank);
             if self.banks.line(bank).is_none() {
-                *self.refreshed_at.lock() = None;
+                *self.refreshed_at.lock() = Arc::default();
             }
             if hops > 2 {
                 sleep(IN_TRANSIT).await;
@@ -150,14 +145,15 @@ impl Homes {
     }
 
     async fn refresh(&self) -> Result<(), Error> {
-        while self.refreshed_at.lock().is_none_or(|at| at.elapsed() > FRESH) {
-            if let Ok(_turn) = self.refreshing.try_write() {
-                self.banks.refresh().await?;
-                *self.refreshed_at.lock() = Some(Instant::now());
-            } else {
-                drop(self.refreshing.read().await);
+        let refreshed_at = {
+            let mut latest = self.refreshed_at.lock();
+            if latest.get().is_some_and(|at| at.elapsed() > FRESH) {
+                *latest = Arc::default();
             }
-        }
+            latest.clone()
+        };
+        let ask = || async { self.banks.refresh().await.map(|_| Instant::now()) };
+        refreshed_at.get_or_try_init(ask).await?;
         Ok(())
     }
 }
