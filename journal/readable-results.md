@@ -24,7 +24,7 @@ It costs one byte for each result. Other languages and `allback results` now see
 
 In each of these a sound program gives allback the very same bytes, so they are rules in [the manual](../docs/versions.md#results-and-first-tasks-in-json).
 
-- **Two variants that write the same.** `Name("127.0.0.1")` and `Host(127.0.0.1)` make the same calls of the serializer. `serde_json` gives the first variant too.
+- **Two variants that write the same.** `Name("127.0.0.1")` and `Host(127.0.0.1)` write the same text. Only the second asks for its form, but so does an `IpAddr` that a sound program means to read as a `Name`. `serde_json` gives the first variant too.
 - **Another language's number.** Python's `5` has no width. It is what a program emits that means the later `u64` variant.
 - **A result that is already stored** in a compact form of the user's own, or with a `u128` from before d30d071b. Its bytes are those of the later variant. To refuse all that might be would make sound stored results unreadable.
 
