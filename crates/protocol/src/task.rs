@@ -344,13 +344,15 @@ pub struct Report {
     pub outputs: Vec<Output>,
     /// If one of them cancelled the scope: how many results there were when the first to do so had finished.
     pub cancels: Option<usize>,
+    /// Where the results of all that cancelled it are, in order.
+    pub of_cancellers: Vec<std::ops::Range<usize>>,
 }
 
 impl Report {
     /// A report with nothing in it yet.
     pub fn empty(account: AccountId) -> Report {
-        let (marks, tally, counters, outputs) = Default::default();
-        Report { account, marks, tally, counters, outputs, cancels: None }
+        let (marks, tally, counters, outputs, of_cancellers) = Default::default();
+        Report { account, marks, tally, counters, outputs, cancels: None, of_cancellers }
     }
 }
 

@@ -18,6 +18,8 @@ const FULL_BYTES: usize = 4 << 20;
 const FULL_SPAWNS: usize = 24 << 10;
 /// The most that an empty report takes.
 const REPORT_BYTES: usize = 64;
+/// What it takes to say where a canceller's results are.
+pub(crate) const RANGE_BYTES: usize = 8;
 
 /// What the next commit will say, or what a speculation will add to it.
 #[derive(Default)]
@@ -195,7 +197,7 @@ impl Changes {
     pub fn add_report(
         &mut self,
         job: JobId,
-        Report { account, marks, tally, counters, mut outputs, cancels }: Report,
+        Report { account, marks, tally, counters, mut outputs, cancels, of_cancellers }: Report,
     ) {
         if tally == Tally::default()
             && counters.names() == 0
@@ -208,12 +210,13 @@ impl Changes {
         outputs.extract_if(.., |it| it.bound.is_some()).for_each(|it| self.offer(account, it));
         let sizes = outputs.iter().map(|it| call::encoded_bytes(&it.payload, it.tables.len()));
         let bytes = sizes.sum();
-        self.bytes += bytes;
+        self.bytes += bytes + RANGE_BYTES * of_cancellers.len();
         self.add_onward(job, bytes);
         self.is_heeded |= cancels.is_some();
         let report = self.report(account);
-        report.cancels =
-            report.cancels.or(cancels.map(|it| it.saturating_add(report.outputs.len())));
+        let moved = |at: usize| at.saturating_add(report.outputs.len());
+        report.cancels = report.cancels.or(cancels.map(moved));
+        report.of_cancellers.extend(of_cancellers.iter().map(|it| moved(it.start)..moved(it.end)));
         report.outputs.extend(outputs);
     }
 

@@ -143,13 +143,15 @@ impl Bank {
         let accept = |(claim, spawn): &_| (*claim, Task::accept(spawn, worker, pool, ledger));
         let claimed: Vec<(Claim, _)> = commit.claimed.iter().map(accept).collect();
         epochs.hold_back(commit.held_back.iter().map(|&table| pool.withdraw(ledger, table)));
-        for report in commit.reports {
+        for mut report in commit.reports {
             let job = jobs_of_scopes.get(&report.account).copied().unwrap_or(report.account);
-            let cancels = report.cancels;
-            let mut report = TaskReport::accept(report, job, pool, ledger);
-            let late = cancels.and_then(|len| report.split_off(len, ledger));
-            let late = late.map(|late| TaskReport { is_expendable: true, ..late });
-            reports.extend([report].into_iter().chain(late));
+            let (cancels, of_cancellers) =
+                (report.cancels, std::mem::take(&mut report.of_cancellers));
+            let report = TaskReport::accept(report, job, pool, ledger);
+            match cancels {
+                Some(len) => reports.extend(continued.divide(report, len, &of_cancellers, ledger)),
+                None => reports.push(report),
+            }
         }
         for table in commit.kept {
             identity.keep(pool.withdraw(ledger, table), now, ledger);

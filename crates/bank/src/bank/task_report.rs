@@ -104,7 +104,7 @@ impl TaskReport {
 
     /// Gives a report its shares, from `pool`.
     pub fn accept(report: Report, job: JobId, pool: &mut Pool, ledger: &mut Ledger) -> TaskReport {
-        let Report { account, marks, tally, counters, outputs, cancels } = report;
+        let Report { account, marks, tally, counters, outputs, cancels, .. } = report;
         let tables = outputs.iter().flat_map(|output| &output.tables);
         let tables = tables.map(|&table| pool.withdraw(ledger, table)).collect();
         let (share, ending) = (pool.withdraw(ledger, account), cancels.map(|_| Ending::Cancelled));
@@ -193,20 +193,28 @@ impl TaskReport {
         ledger: &mut Ledger,
     ) -> Option<TaskReport> {
         self.outputs.iter().find(|output| output.bound.is_some())?;
+        self.extract(|it| it.bound.as_ref().is_some_and(|b| is_moved(b, output_bytes(it))), ledger)
+    }
+
+    /// Moves some of the results into a report of their own, if there are any such. `is_moved` is shown each in turn.
+    pub fn extract(
+        &mut self,
+        mut is_moved: impl FnMut(&Output) -> bool,
+        ledger: &mut Ledger,
+    ) -> Option<TaskReport> {
         let (mut outputs, mut tables) = (Vec::new(), Vec::new());
         let mut shares = std::mem::take(&mut self.tables).into_iter();
         for output in std::mem::take(&mut self.outputs) {
-            let to =
-                match output.bound.as_ref().is_some_and(|it| is_moved(it, output_bytes(&output))) {
-                    true => (&mut outputs, &mut tables),
-                    false => (&mut self.outputs, &mut self.tables),
-                };
+            let to = match is_moved(&output) {
+                true => (&mut outputs, &mut tables),
+                false => (&mut self.outputs, &mut self.tables),
+            };
             to.1.extend(shares.by_ref().take(output.tables.len()));
             to.0.push(output);
         }
         let empty =
             (!outputs.is_empty()).then(|| TaskReport::empty(ledger.split(&mut self.share)))?;
-        Some(TaskReport { outputs, tables, ..empty })
+        Some(TaskReport { job: self.job, outputs, tables, ..empty })
     }
 
     /// Drops the results, and has the report tell its home that there were too many.

@@ -1028,3 +1028,30 @@ fn an_idle_slot_goes_to_a_light_job_only_if_no_heavy_one_waits() {
         assert_eq!(held(&bank), [jobs[1 - nth]]);
     }
 }
+
+#[test]
+fn an_ancestors_results_are_not_dropped_with_those_of_a_second_canceller_in_its_commit() {
+    // Of three results, the ancestor's is before, between or after those of two that cancel.
+    for of_cancellers in [[1..2, 2..3], [0..1, 2..3], [0..1, 1..2]] {
+        let [mut first, mut second] = two_banks();
+        let (job, waits) = search(&mut first, &mut second, "job", 1);
+        first.apply(&waits);
+        talk(&mut first, &mut second);
+        apply(&mut first, Command::Owe { to: second.id, tasks: 1 });
+        talk(&mut first, &mut second);
+        let tasks = &second.identities.live[&identity(&second)].tasks;
+        let finished = tasks.ids();
+        let label = tasks.get(&finished[0]).unwrap().label();
+        let (part, (mark, tables)) = (label.scope.unwrap(), Default::default());
+        let sent = vec![Spawn { label, mark, place: Place::Anywhere, tables, payload: &[] }];
+        let outputs = vec![Output { tables: Default::default(), payload: vec![0], bound: None }; 3];
+        let (cancels, of_cancellers) = (Some(of_cancellers[0].end), of_cancellers.into());
+        let reports = vec![Report { outputs, cancels, of_cancellers, ..Report::empty(part) }];
+        commit(&mut second, Commit { finished, sent, reports, ..Commit::default() });
+
+        // The news of its child is quicker.
+        let report = TaskReport::empty(first.ledger.issue(part).unwrap());
+        first.send_home(TaskReport { ending: Some(Ending::Cancelled), ..report });
+        assert_eq!(finish(&mut first, &mut second, job), (Verdict::Done, vec![(false, 1)]));
+    }
+}

@@ -7,6 +7,7 @@ use allback_sched::Outlets;
 
 use super::speculative::CLAIM_BYTES;
 use super::{Held, Run, Staging, State, Step, Tasks, Then, work};
+use crate::changes::RANGE_BYTES;
 use crate::speculation::SpeculationId;
 use crate::{Call, Effects, Emitted, Handle};
 
@@ -134,11 +135,13 @@ impl Finishing<'_> {
         changes.count(label.job, marks, tally, &effects.counters);
         if effects.cancels || !effects.emitted.is_empty() {
             let bytes = effects.emitted.iter().map(Emitted::bytes).sum::<usize>();
-            changes.bytes += bytes;
+            changes.bytes += bytes + RANGE_BYTES * usize::from(effects.cancels);
             changes.add_onward(label.job, bytes);
             changes.is_heeded |= effects.cancels;
             let report = changes.report(label.recipient());
+            let start = report.outputs.len();
             report.outputs.extend(effects.emitted.drain(..).map(Emitted::into_output));
+            report.of_cancellers.extend(effects.cancels.then_some(start..report.outputs.len()));
             report.cancels = report.cancels.or(effects.cancels.then_some(report.outputs.len()));
         }
     }

@@ -160,5 +160,6 @@ fn a_commit_says_which_results_are_those_of_the_first_task_to_cancel_a_scope() {
     let commit: Commit = codec::decode(&cut.encoded).unwrap();
     let report = commit.reports.iter().find(|it| it.account == job(1)).unwrap();
     assert_eq!((report.cancels, report.outputs.len()), (Some(2), 3));
+    assert_eq!(report.of_cancellers, [1..2, 2..3]);
     assert!(commit.staged[0].cancels);
 }
