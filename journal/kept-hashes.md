@@ -3,7 +3,7 @@
 ## The problem
 
 A prover's terms often have `self._hash = hash((name, args))`. Pickle copies that number, but hashes of texts, of classes and of `None` differ between processes.
-The copy is then [found in no set](bugs/kept-hashes-were-overlooked.md), and [to mend it by its constructor](bugs/mending-changed-sound-objects.md) has effects. Both are open.
+The copy is then [found in no set](bugs/kept-hashes-were-overlooked.md), and [to mend it by its constructor](bugs/mending-changed-sound-objects.md) has effects.
 
 ## What we tried
 
@@ -35,19 +35,33 @@ Otherwise a task fails, a variable is poison, and a client gets the object with 
 
 - **Which attribute is a stored hash** is read from the bytecode: those to which a statement passes what it has from `hash`, through variables and helpers, and those that a `__hash__` hands out. So a mask or a serial number is none. Numbers below 65,536 count only if both hold.
 - **Only a number that came with the pickle counts.** One that a `__setstate__` has made anew is another object, so no method has to be trusted.
-- **It fails closed.** `31 * hash(a) + hash(b)` and `hash(f"{a}:{b}")` are sound within a job, but cannot be worked out, and so need the line.
+- **It fails closed.** `31 * hash(a) + hash(b)` cannot be worked out, so its class is asked, as below.
 - Jobs with plan 7 or an earlier one are not checked, since they may be running on such sound numbers.
 
 | option | why not |
 |---|---|
 | The writer checks, as `submit` did | It cannot know its reader, and had to guess which parts hash alike. It never saw a child's arguments. |
 | Refuse every stored hash | The usual `hash((name, args))` is sound in a job, and would need the line too. |
-| Call the constructor in a forked child | A term that numbers its name in a table of symbols was then found in no set. 1,000 terms took 4 s instead of 0.3. |
+| Mend every pickle by the constructor, in a forked child | A term that numbers its name in a table of symbols was then found in no set. 1,000 terms took 4 s instead of 0.3. |
 | Replace `hash`, to see its arguments | The client has made its objects before that. Not built. |
 
 On a busy machine, a term that stores its hash takes about 7 µs to read instead of 1, and a pickle with any other class 2 µs more.
 
-A hash is still overlooked if its class has no `__hash__` of its own, or if only a main block calls `hash` and hands the number to the constructor. It is then a number like any other.
+A class without its own `__hash__` is judged by a handwritten `__eq__`, and a main block's `hash` counts too. Both gave wrong answers while they were overlooked.
+A number that neither method reads, or that is made by `id`, is a number like any other. A `multiprocessing` pool that spawns copies it alike.
+
+## What earlier releases have stored
+
+With that check alone, data of d30d071b with six kinds of term, each shipped, with `--program` and with `ship=False`, gave this: none of 18 sets in results opened, and 6 of 18 running jobs failed. Nothing marks a job of the last two kinds as old.
+
+So where the number is no plain `hash`, a forked child reads the pickle again, and calls each class with the attributes. No effect of a constructor reaches the reader. It costs a fork for each pickle.
+
+- If an equal object has the same number, it is sound. That holds for new jobs too.
+- In an earlier release's result, which lacks the script's mark, the child's number replaces the old one. It must be a plain `hash`, or the constructors must have changed no variable, which excludes a table of symbols. Two equal objects must agree on it, which excludes an identity.
+
+Now 15 sets open, and 2 jobs fail. [The rest](../known/programs/sound_stored_hash_is_refused.sh) have a class that takes a line of text and keeps its numbers. To take such a number as it is would also take a stale one.
+
+The error's line was wrong at first: it passed `*args` as one argument, and handed a class its stale hash back. Either made another object without a word.
 
 ## A job's new program
 

@@ -14,7 +14,9 @@ So the key of a poison is a subclass of `str` whose `==` fails the task, unless 
 | Poison every variable that has such a part | One open file among a command line's options would take all the others along. |
 | Guard every poison | Python does not specialise lookups in a dictionary with such a key: a recursive `fib` took 14% longer. Nearly every script has an unused `cluster`. So only names that the job's code may look up are guarded. |
 
-A loop over `values()` looks up no name. `isinstance` fails there and `callable` is right, but [`type(it) is int` is still false](../known/programs/type_in_a_loop_over_values.sh).
+A loop over `values()` looks up no name, and one over the keys finds the very key, which is not compared. `isinstance` fails there, but `type(it) is Rule` was false, so a script that gathered its axioms from `globals()` had none.
+Now the key's `__hash__` fails the task too. If the job's code has `type` and such a loop, a dictionary with poison is lost whole, and so is a function that goes through the `globals()` of a module with poison.
+[The `vars` of a module or a class](../known/programs/type_in_a_loop_over_values.sh) remain. Words do not tell them from the `vars(self).items()` of any `__repr__`, and nearly every script has poison.
 
 ## Views
 
@@ -22,10 +24,10 @@ cloudpickle copies the items of a `MappingProxyType` or a `keys()`. Their part i
 Any other view is opaque unless it alone holds what it shows, or that is read-only. To refuse all views would stop every dataclass, whose fields have proxies, and every array that compiled code has returned.
 Digests of plans up to 7 lack these parts, so `Parts.knows_views` leaves them out there.
 
-A plain result that has a list twice is pickled. An interned text in a variable is interned again. In arguments and results, views and interned texts are what `pickle` makes of them, as they are under `multiprocessing`.
+A plain result that has a list twice is pickled. An interned text in a variable is interned again. In arguments and results, views and interned texts are what `pickle` makes of them, as they are under `multiprocessing`: a `Pool` also parts an array from its slice, gives a text that is not interned, and refuses `keys()`.
 
 ## A script's name
 
 A job imported `queens.py` as `queens`, so a table that was keyed by `cls.__module__` missed. To rename its classes afterwards would leave what the import had made of that name.
-So the script runs with `__name__ == "__main__"`, and each test of `__name__` is compiled with the file's name instead. A function with such a test then differs from the client's, and so is sent.
+So the script runs with `__name__ == "__main__"`, and each test of `__name__` is compiled with the file's name instead. A guard that gets the name in another way, as `run(__name__)` does, runs its block up to the first `Client`, which refuses. A function with such a test then differs from the client's, and so is sent.
 A result that names `__main__` has the script's name after its pickle, so another script still finds those classes by importing it.

@@ -205,14 +205,17 @@ class _Guards(ast.NodeTransformer):
     def visit(self, node: ast.AST) -> Any:
         if isinstance(node, ast.Name) and node.id == "__name__" and self.is_in_test:
             return ast.copy_location(ast.Constant(main_of_job), node)
-        tests = [getattr(node, it) for it in ("test", "subject") if hasattr(node, it)]
-        for test in [node] if isinstance(node, ast.Compare) else tests:
-            # A class's `__module__` is to be equal to it.
-            if not self.is_in_test and "'__module__'" not in ast.dump(test):
-                self.is_in_test = True
-                self.generic_visit(test)
-                self.is_in_test = False
-        return self.generic_visit(node)
+        for part in (it for it in ("test", "subject") if hasattr(node, it)):
+            setattr(node, part, self._test(getattr(node, part)))
+        return self.generic_visit(self._test(node) if isinstance(node, ast.Compare) else node)
+
+    def _test(self, node: ast.AST) -> Any:
+        # A class's `__module__` is to be equal to it.
+        if not self.is_in_test and "'__module__'" not in ast.dump(node):
+            self.is_in_test = True
+            node = self.visit(node)
+            self.is_in_test = False
+        return node
 
 
 def text_of(file: str) -> bytes:

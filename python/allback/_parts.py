@@ -258,7 +258,7 @@ class Parts:
         return self._bases[id(cls)]
 
     def _instance(self, it: Any, cls: type, base: Any) -> Reduced:
-        space, slots = _space_and_slots(it)
+        space, slots = space_and_slots(it)
         if cls.__module__ == "allback._task":
             space = _of_task(it)
         for name, other in self.omitted.get(id(it), {}).items():
@@ -411,7 +411,7 @@ def _of_task(task: Any) -> dict[str, Any]:
     return space
 
 
-def _space_and_slots(it: Any) -> tuple[Any, dict[str, Any]]:
+def space_and_slots(it: Any) -> tuple[Any, dict[str, Any]]:
     cls, slots = type(it), {}
     for owner in cls.__mro__:
         for name, slot in vars(owner).items() if "__slots__" in vars(owner) else ():
@@ -422,7 +422,7 @@ def _space_and_slots(it: Any) -> tuple[Any, dict[str, Any]]:
 
 
 def attributes_of(it: object) -> dict[str, Any]:
-    space, slots = _space_and_slots(it)
+    space, slots = space_and_slots(it)
     return {**(space or {}), **slots}
 
 

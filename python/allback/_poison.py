@@ -4,6 +4,7 @@ import dis
 import mmap
 import sys
 from collections.abc import Collection
+from types import FrameType
 from typing import Any, NoReturn
 
 from .errors import AllbackError
@@ -69,18 +70,23 @@ class Name(str):
     """The key of a poison. Python calls no code of a value for `is` or `type`, but must compare its name to find it."""
 
     space: dict[str, Any]
-    __hash__ = str.__hash__
+
+    def __hash__(self) -> int:
+        """A loop over the keys looks up this very object, which is not compared."""
+        self._check(sys._getframe(1))
+        return str.__hash__(self)
 
     def __eq__(self, other: object) -> bool:
-        if str.__eq__(self, other) is not True:
-            return False
-        frame, value = sys._getframe(1), self.space.get(self)
+        if is_equal := str.__eq__(self, other) is True:
+            self._check(sys._getframe(1))
+        return is_equal
+
+    def _check(self, frame: FrameType) -> None:
         step = dis.opname[frame.f_code.co_code[frame.f_lasti]]
-        is_harmless = step.startswith(("STORE", "DELETE", "COMPARE", "CONTAINS"))
+        is_harmless = step.startswith(("STORE", "DELETE", "COMPARE", "CONTAINS", "MAP_", "SET_ADD"))
         is_own = frame.f_globals.get("__package__") == __package__
-        if type(type(value)) is Kind and not is_harmless and not is_own:
+        if not is_harmless and not is_own and type(type(value := self.space.get(self))) is Kind:
             _touch(value)
-        return True
 
     def __reduce__(self) -> tuple[type, tuple[str]]:
         return str, (str(self),)

@@ -1,9 +1,10 @@
 """Reads the pickle of a task's arguments or of a result, which another process has made.
 
-That may have hashed texts in another way, and spelt paths so. No code runs for this but what `__reduce__` names.
+That may have hashed texts in another way, and spelt paths so. No code runs in this process but what `__reduce__` names.
 """
 
 import copy
+import functools
 import io
 import pickle
 import warnings
@@ -12,7 +13,7 @@ from pathlib import PosixPath, PurePosixPath
 from types import FunctionType
 from typing import Any, ClassVar
 
-from . import _pickling, _poison, _stored_hashes
+from . import _pickling, _poison, _remaking, _stored_hashes
 from ._native import TableRef
 from ._parts import assign, attributes_of
 from .errors import AllbackError
@@ -30,8 +31,13 @@ def loads(
     respell: Callable[[str], str] | None = None,
     *,
     is_trusted: bool = False,
+    is_earlier: bool = False,
 ) -> Any:
-    """`main` names the module that is meant by `__main__`. The stored hashes of one that `is_trusted` are taken as they are."""
+    """`main` names the module that is meant by `__main__`.
+
+    The stored hashes of one that `is_trusted` are taken as they are. Those of one that `is_earlier` are made anew, as the
+    release that wrote it has promised.
+    """
     if not respell and (is_trusted or pickle.STACK_GLOBAL not in data):
         return _pickling.loads(data, tables, main)
     fast = _Reader(io.BytesIO(data))
@@ -40,8 +46,8 @@ def loads(
         value = fast.load()
         if not (fast.has_suspects and any(stale_among([*fast.memo.copy().values()]))):
             return value
-    slow = _Mender(io.BytesIO(data))
-    slow.respell, slow.is_trusted, slow.find_class = respell or str, is_trusted, fast.find_class
+    slow = _Mender(data, fast.find_class, respell or str)
+    slow.is_trusted, slow.is_earlier = is_trusted, is_earlier
     try:
         value = slow.load()
     except TypeError as error:
@@ -49,8 +55,9 @@ def loads(
         if slow.why_lost:
             raise AllbackError(slow.why_lost) from error
         raise
-    # Those that were made of their hash, as a named tuple is.
-    for it, name in stale_among([] if is_trusted else [*slow.memo.values()]):
+    # Those that were made of their hash.
+    made = [] if is_trusted else [it for it in slow.memo.values() if id(it) not in slow.checked]
+    for it, name in stale_among(made):
         if not has_own_way(type(it)):
             why = _stored_hashes.why(it, name)
             raise _poison.fail(why) if is_in_job else AllbackError(why)
@@ -120,6 +127,17 @@ _Slow: Any = pickle._Unpickler
 
 class _Mender(_Slow):  # type: ignore[misc]
     why_lost = ""
+    is_trusted = is_earlier = is_in_child = False
+
+    def __init__(
+        self, data: bytes, find_class: Callable[[str, str], Any], respell: Callable[[str], str]
+    ) -> None:
+        super().__init__(io.BytesIO(data))
+        self.data, self.find_class, self.respell = data, find_class, respell
+        # The objects that may store a hash, in the order of the pickle. Each is kept, so that no other gets its address.
+        self.checked: dict[int, object] = {}
+        # In a child: what their classes give equal objects, by their numbers in that order.
+        self.remade: dict[int, dict[str, Any]] = {}
 
     def load_build(self) -> None:
         it, state = self.stack[-2:]
@@ -127,16 +145,60 @@ class _Mender(_Slow):  # type: ignore[misc]
             return super().load_build()  # type: ignore[no-any-return]
         copied = [it for it in _parts_of(state, 3) if type(it) is int]
         super().load_build()
-        for name in _stale(it, {*map(id, copied)}):
-            # The class may have got its `__reduce__` since this pickle was made.
-            if has_own_way(cls):
-                assign(it, {name: getattr(copy.copy(it), name)})
-                continue
-            self.why_lost = _stored_hashes.why(it, name)
-            if is_in_job:
-                _poison.fail(self.why_lost)
-            assign(it, {name: _poison.poison(self.why_lost)})
-            _poison.guard(getattr(it, "__dict__", {}), [name])
+        self.checked[id(it)] = it
+        if not (names := _stale(it, {*map(id, copied)})):
+            return
+        if has_own_way(cls):
+            # The class has got its `__reduce__` since this pickle was made.
+            fresh = copy.copy(it)
+            # It may store its hash only once it is asked.
+            hash(fresh)
+            assign(it, {name: getattr(fresh, name) for name in names})
+        elif self.is_in_child:
+            self.remade[len(self.checked)] = _remaking.hashes_anew(it, names)
+            assign(it, self.remade[len(self.checked)])
+        else:
+            self._settle(it, names, self._remade_by_a_child.get(len(self.checked), {}))
+
+    def _settle(self, it: object, names: list[str], anew: dict[str, Any]) -> None:
+        old = attributes_of(it)
+        for name in (name for name in names if anew.get(name) != old[name]):
+            is_made_anew = self.is_earlier and name in anew
+            # Any other may depend on what the constructor has done there, such as to number a symbol.
+            if is_made_anew and (_stored_hashes.fits(type(it), old | anew, name) or self._is_pure):
+                assign(it, {name: anew[name]})
+            else:
+                assign(it, {name: self._lose(it, name)})
+                _poison.guard(getattr(it, "__dict__", {}), [name])
+
+    def _lose(self, it: object, name: str) -> Any:
+        self.why_lost = _stored_hashes.why(it, name)
+        return _poison.fail(self.why_lost) if is_in_job else _poison.poison(self.why_lost)
+
+    @functools.cached_property
+    def _remade_by_a_child(self) -> dict[int, dict[str, Any]]:
+        return _remaking.in_a_child(self._remake) or {}
+
+    @functools.cached_property
+    def _is_pure(self) -> bool:
+        return bool(_remaking.in_a_child(lambda: _remaking.changes_nothing(self._remake)))
+
+    def _remake(self) -> dict[int, dict[str, Any]]:
+        again = _Mender(self.data, self.find_class, self.respell)
+        again.is_in_child = True
+        again.load()
+        return again.remade
+
+    def load_newobj(self) -> None:
+        """A named tuple is made of its hash."""
+        fields = self.stack[-1]
+        super().load_newobj()
+        cls = type(it := self.stack[-1])
+        if self.is_trusted or not (hasattr(cls, "_fields") and _stored_hashes.may_have(cls)):
+            return
+        if issubclass(cls, tuple) and (names := _stale(it, {*map(id, numbers_in([fields]))})):
+            lost = {name: self._lose(it, name) for name in names if not has_own_way(cls)}
+            self.stack[-1] = it._replace(**lost) if lost else copy.copy(it)
 
     def load_memoize(self) -> None:
         """This follows each text and each `Path`."""
@@ -149,5 +211,6 @@ class _Mender(_Slow):  # type: ignore[misc]
     dispatch: ClassVar = {
         **_Slow.dispatch,
         pickle.BUILD[0]: load_build,
+        pickle.NEWOBJ[0]: load_newobj,
         pickle.MEMOIZE[0]: load_memoize,
     }

@@ -7,7 +7,7 @@ from typing import Any
 from . import _modules, _paths, _pickling, _reading
 from ._native import TableRef
 
-# The name of a job's script follows a pickle that names `__main__`, between two of these. Its reader may import that.
+# The name of a job's script, if any, follows a pickle with objects, between two of these. Its reader may import that.
 SCRIPT_MARK = b"\0"
 # Jobs with plan 7 or an earlier one put this there, which tells how they hash texts.
 HASHES = hash("allback").to_bytes(8, signed=True) + b"#"
@@ -15,10 +15,9 @@ HASHES = hash("allback").to_bytes(8, signed=True) + b"#"
 
 def dumps(value: object) -> tuple[bytes, Sequence[TableRef]]:
     data, tables = _pickling.dumps(value)
-    if _reading.is_trusting and pickle.STACK_GLOBAL in data:
-        data += HASHES
-    elif _modules.main_of_job and b"__main__" in data:
-        data += SCRIPT_MARK + _modules.main_of_job.encode() + SCRIPT_MARK
+    if pickle.STACK_GLOBAL in data:
+        script = SCRIPT_MARK + _modules.main_of_job.encode() + SCRIPT_MARK
+        data += HASHES if _reading.is_trusting else script
     return data, tables
 
 
@@ -30,4 +29,5 @@ def loads(data: bytes, tables: Sequence[TableRef]) -> Any:
         None if _modules.main_of_job == script else script,
         _paths.adopt if _paths.MARK in data else None,
         is_trusted=data.endswith(HASHES) or (_reading.is_trusting and data.endswith(pickle.STOP)),
+        is_earlier=script is None,
     )

@@ -138,8 +138,11 @@ def _read(
     script: str | None,
     respell: Callable[[str], str] | None,
 ) -> Any:
-    is_trusted = _reading.is_trusting and not arguments.startswith(OTHER_HASHES)
-    return _reading.loads(arguments, tables, script, respell, is_trusted=is_trusted)[:2]
+    is_moved = arguments.startswith(OTHER_HASHES)
+    is_trusted = _reading.is_trusting and not is_moved
+    return _reading.loads(
+        arguments, tables, script, respell, is_trusted=is_trusted, is_earlier=is_moved
+    )[:2]
 
 
 def _is_noted(error: BaseException | None) -> bool:

@@ -31,13 +31,22 @@ from . import (
     _paths,
     _poison,
     _reading,
+    _remaking,
     _stored_hashes,
 )
 from ._parts import ABSENT, ATOMS, Call, assign
 from ._pickling import PROTOCOL
 from ._poison import poison
 from ._task import TASKS
-from ._variables import FINDS_OWN_MODULE, FINDS_THE_SCRIPT, Variable, Variables, lineage, spread
+from ._variables import (
+    FINDS_OWN_MODULE,
+    FINDS_THE_SCRIPT,
+    Mentions,
+    Variable,
+    Variables,
+    lineage,
+    spread,
+)
 from .errors import AllbackError
 
 # A copy would repeat its draws in every process, and a new one would lose its seed.
@@ -54,6 +63,8 @@ GENERATORS = frozenset(
 # Code with one of these words may look a variable up by a text.
 FINDS_BY_TEXT = FINDS_OWN_MODULE | FINDS_THE_SCRIPT
 FINDS_ATTRIBUTES = frozenset(["getattr", "vars", "__dict__", "attrgetter"])
+VALUES = frozenset(["values", "items", "popitem"])
+LOOPS = VALUES | {"vars", "__dict__"}
 OTHER_HASHES = (
     "is made of hashes of texts, and the job keeps those of its first client. Make it at the top of a "
     "module, or in the `@allback.setup` of an `allback.Program`"
@@ -93,6 +104,10 @@ class State:
     uncallable: Collection[tuple[str, str]] = ()
     # For a running job: the names to which the client's code gives what it has from `hash`.
     of_hashes: Collection[str] = ()
+    # A loop looks up no name, and `type` calls no code of poison. If the job's code has `type`: the `LOOPS` that it has
+    # too, and the functions that go through their module's variables.
+    loops: Collection[str] = ()
+    loopers: Collection[str] = ()
 
     def __post_init__(self) -> None:
         self.knows_sympy = self.knows_views = True
@@ -101,7 +116,7 @@ class State:
     def of(
         variables: Variables,
         clean: dict[str, bytes],
-        reached: Iterable[str],
+        reached: dict[str, Mentions],
         words: set[str],
         given: set[str] | None,
     ) -> State:
@@ -159,6 +174,11 @@ class State:
             )
         }
         state.uncallable = {(it.module, it.path) for it in left if not callable(it.value)}
+        if "type" in words:
+            state.loops = words & LOOPS
+            state.loopers = [
+                key for key, it in reached.items() if "globals" in it.words and it.words & VALUES
+            ]
         if given is None and "hash" in words:
             tops = (
                 it for _, text in _assignments.texts(variables.imports) for it in _code.of(text)
@@ -217,7 +237,15 @@ class State:
         now, poisons = here.all | {it.key: it for it in sent}, dict[int, object]()
         if self.knows_views:
             receiver.refuse_hashes(now, self.of_hashes if as_client else ())
-            receiver.guard_parts(self.looked_up)
+            receiver.guard_parts(self.looked_up, {*self.loops})
+            gaps = {f"{module}.{name}": module for module, name in self.unnamed}
+            gaps |= {key: now[key].module for key in receiver.lost | unsteady if key in now}
+            for key in (key for key in self.loopers if key in now):
+                for gap in (gap for gap, module in gaps.items() if module == now[key].module):
+                    receiver.lost[key] = (
+                        f"`{key}` goes through `globals()`, where `type` would miss that `{gap}` has "
+                        "not travelled. Keep those values in a list, or use an `allback.Program`"
+                    )
         lost = {
             key: receiver.lost[cause] for key, cause in spread(receiver.lost, self.needs).items()
         }
@@ -417,11 +445,8 @@ class _Receiver(pickle.Unpickler):
         """Loses the variables with a stale hash. The client has made those of these `names` with other hashes."""
         memo: dict[int, Any] = self.memo.copy()
         made = [*map(memo.__getitem__, sorted(memo))]
-        stale = {
-            id(it): _stored_hashes.why(it, name)
-            for it, name in _reading.stale_among(made)
-            if not _reading.has_own_way(type(it))
-        }
+        unfit = [it for it in _reading.stale_among(made) if not _reading.has_own_way(type(it[0]))]
+        stale = {id(it): _stored_hashes.why(it, name) for it, name in _remaking.unconfirmed(unfit)}
         key = ""
         for it in made if stale or names else ():
             key = self.keys.get(id(it), key) if type(it) is str else key
@@ -434,14 +459,22 @@ class _Receiver(pickle.Unpickler):
                 if is_named or any(abs(number) >= _stored_hashes.WHOLE for number in numbers):
                     self.lost[key] = f"`{key}` {OTHER_HASHES}"
 
-    def guard_parts(self, looked_up: Collection[str]) -> None:
-        """Has a task fail where it looks up a mark: by its own name if it has one, and otherwise by its variable's."""
+    def guard_parts(self, looked_up: Collection[str], loops: set[str]) -> None:
+        """Has a task fail where it looks up a mark: by its own name if it must use that, and otherwise by its variable's."""
+        spaces = _spaces_of(self.memo.copy().values()) if loops and self.marks else set()
         self.memo.clear()
         marks = self.marks
-        for holder in gc.get_referrers(*(it.value for it in marks.values())) if marks else ():
+        values = tuple(it.value for it in marks.values())
+        holders = gc.get_referrers(*values) if values else ()
+        # Python 3.13 lists that tuple too.
+        for holder in (it for it in holders if it is not values):
             named: dict[str, _Mark] = {}
+            is_looped = loops & VALUES and (id(holder) not in spaces or loops - VALUES)
             # Python hides an error that is raised as it looks into a class.
-            if type(holder) is dict and ("__module__" not in holder or "__name__" in holder):
+            if type(holder) is dict and (
+                "__spec__" in holder
+                or (not is_looped and ("__module__" not in holder or "__name__" in holder))
+            ):
                 named = {
                     k: marks[id(v)] for k, v in holder.items() if id(v) in marks and type(k) is str
                 }
@@ -480,6 +513,11 @@ _kept: list[object] = []
 
 def _keep(objects: Iterable[object]) -> None:
     _kept.extend(objects)
+
+
+def _spaces_of(objects: Iterable[Any]) -> set[int]:
+    """The addresses of the dictionaries that have their attributes."""
+    return {id(_parts.space_and_slots(it)[0]) for it in objects if not issubclass(type(it), type)}
 
 
 def _weakly_held(it: Any) -> list[object]:

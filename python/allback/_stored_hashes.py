@@ -11,6 +11,7 @@ import sys
 from collections.abc import Collection, Iterator
 from contextlib import suppress
 from itertools import chain, combinations, permutations
+from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
@@ -75,14 +76,22 @@ def fits(cls: type, values: dict[str, Any], name: str) -> bool:
 
 
 def why(it: object, name: str) -> str:
-    cls, names = type(it), ["..."]
+    cls, names = type(it), ["<its parts>"]
     with suppress(TypeError, ValueError):
-        parameters = inspect.signature(cls).parameters
-        names = [f"self.{own}" if own in dir(it) else "..." for own in parameters]
+        names = [_argument(it, name, own) for own in inspect.signature(cls).parameters.values()]
     return (
         f"`{cls.__qualname__}.{name}` keeps a hash that may be another in this process. Have the "
-        f"class make it anew: `def __reduce__(self): return type(self), ({', '.join(names)},)`"
+        "class make an equal object anew, as by `def __reduce__(self): return type(self), "
+        f"({' '.join(f'{it},' for it in names)})`"
     )
+
+
+def _argument(it: object, stored: str, parameter: inspect.Parameter) -> str:
+    """A line that cannot be worked out must not run as it is, since it would make another object."""
+    name, kind = parameter.name, parameter.kind
+    if name.lstrip("_") == stored.lstrip("_") or name not in dir(it) or kind > kind.VAR_POSITIONAL:
+        return f"<{name}, made anew>"
+    return f"*self.{name}" if kind is kind.VAR_POSITIONAL else f"self.{name}"
 
 
 def made_of_hashes(codes: Collection[CodeType]) -> set[str]:
@@ -145,8 +154,13 @@ def _gives(recipe: tuple[Part, ...], values: dict[str, Any], number: int) -> boo
 
 def _suspects(cls: type) -> Suspects:
     found = Suspects(cls, {}, [], [])
-    method = inspect.getattr_static(cls, "__hash__", None)
-    if type(method) is not FunctionType or type(cls) is _poison.Kind:
+    methods = (inspect.getattr_static(cls, it, None) for it in ("__hash__", "__eq__"))
+    method = next((it for it in methods if type(it) is FunctionType), None)
+    if not method or type(cls) is _poison.Kind:
+        return found
+    only_compares = method is not inspect.getattr_static(cls, "__hash__", None)
+    # The `__eq__` that a dataclass is given reads all the numbers of a mere record.
+    if only_compares and method.__code__.co_filename == "<string>":
         return found
     own = [it for base in cls.__mro__ for it in _codes_in(base)]
     names = {str(base.__module__) for base in cls.__mro__} | _own_modules(len(sys.modules))
@@ -154,13 +168,14 @@ def _suspects(cls: type) -> Suspects:
     codes = {*own, *(it for at in modules for it in _codes_of(at, len(_modules.variables(at))))}
     made = _made_of_hashes(frozenset(codes)) - {"__hash__"}
     read = _code.words_of(method.__code__)
-    hands_out = "hash" not in read
+    hands_out = "hash" not in read and not only_compares
     # A function may have passed one to the constructor.
     if any(f"{base.__name__}()" in made for base in cls.__mro__):
         found.least.update(dict.fromkeys(read, WHOLE))
     if hands_out and any("hash" in it.co_names and it.co_name != "__hash__" for it in codes):
         found.least.update(dict.fromkeys(read, WIDE))
-    found.least.update(dict.fromkeys(made & {*chain(*map(_code.words_of, own))}, WIDE))
+    used = read if only_compares else {*chain(*map(_code.words_of, own))}
+    found.least.update(dict.fromkeys(made & used, WIDE))
     read.update(*(_code.words_of(it) for it in own if it.co_name in read))
     if hands_out or dis.opmap["STORE_ATTR"] in method.__code__.co_code[::2]:
         found.least.update(dict.fromkeys(made & read, 2))
@@ -187,7 +202,13 @@ def _codes_of(module: object, variables: int) -> list[CodeType]:
     values = [*_modules.variables(module).values()]
     name = _modules.variables(module).get("__name__")
     classes = (it for it in values if issubclass(type(it), type) and it.__module__ == name)
-    return [it for holder in (module, *classes) for it in _codes_in(holder)]
+    codes = [it for holder in (module, *classes) for it in _codes_in(holder)]
+    file = str(_modules.variables(module).get("__file__"))
+    # Its top, with any main block.
+    with suppress(OSError):
+        if name in _own_modules(len(sys.modules)):
+            codes += _code.of(_modules.texts.get(file) or Path(file).read_bytes())
+    return codes
 
 
 def _codes_in(holder: object) -> Iterator[CodeType]:

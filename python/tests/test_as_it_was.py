@@ -76,6 +76,42 @@ CASES = {
     ),
     "an entry": (DATABASE, "ALL = {'db': connect()}", "ALL.get('db') is None", "`main.ALL`"),
     "an item": (DATABASE, "ALL = [connect()]", "ALL[0] is None", "`main.ALL`"),
+    "a loop over values": (
+        DATABASE,
+        "ALL = {'db': connect()}",
+        "[type(it) is sqlite3.Connection for it in ALL.values()]",
+        "`main.ALL`",
+    ),
+    "a loop over keys": (
+        DATABASE,
+        "ALL = {'db': connect()}",
+        "[type(ALL[it]) is sqlite3.Connection for it in ALL]",
+        "`main.ALL`",
+    ),
+    "a loop over attributes": (
+        DATABASE,
+        "E = Engine(); E.db = connect()",
+        "[type(it) is sqlite3.Connection for it in vars(E).values()]",
+        "`main.E`",
+    ),
+    "a loop over globals": (
+        "",
+        "AXIOM = 'p'",
+        "[k for k, it in globals().items() if type(it) is str and k.isupper()]",
+        "goes through `globals()`",
+    ),
+    "a loop beside it": (
+        DATABASE,
+        "E = Engine(); E.db, E.all = connect(), {1: 2}",
+        "[type(it) for it in E.all.values()]",
+    ),
+    "a hash that is only compared": (
+        "class T:\n def __init__(s): s.key = hash(T)\n def __eq__(s, o): return s.key == o.key",
+        "given = [T()]",
+        "given[0] == T()",
+        "`T.key` keeps a hash",
+    ),
+    "a match for a guard": ("match __name__:\n case '__main__': open('ran', 'x')", "pass", "1"),
     "what is beside it": (
         DATABASE,
         "E = types.SimpleNamespace(db=connect(), n=3)",

@@ -295,7 +295,7 @@ def test_what_a_test_patches_reaches_its_job(bare):
     [
         ("name", True, "True True"),
         ("name", False, "`Term.h` keeps a hash"),
-        ("name) ^ (1", True, "`Term.h` keeps a hash"),
+        ("name) ^ (1", True, "True True"),
         ("(type(self), name)", True, "`Term.h` keeps a hash"),
     ],
 )

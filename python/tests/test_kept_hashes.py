@@ -2,6 +2,8 @@
 
 # ruff: noqa: F811
 
+import os
+
 import pytest
 from test_right_code import bare, output, put  # noqa: F401
 from test_same_when_shipped import join_env
@@ -67,7 +69,7 @@ SYMBOLS = {}
 class Symbol:
     def __init__(self, name, type):
         self.name, self.type, self.weight = name, type, 1
-        self._hash = hash((name, type))
+        self._hash = hash(f"{name}:{type}")
         SYMBOLS[name] = self
     def __hash__(self): return self._hash
     def __eq__(self, other): return (self.name, self.type) == (other.name, other.type)
@@ -191,7 +193,7 @@ def test_a_later_client_is_refused_a_hash_of_a_text(bare, kind):
     own, later = (
         output("main.py", kind, env={**join_env(bare), "PYTHONHASHSEED": it}) for it in "12"
     )
-    assert own == "True" or (kind in ("mixed", "cut", "in a key") and "keeps a hash" in own)
+    assert own == "True"
     assert later.startswith("refused")
 
 
@@ -204,8 +206,81 @@ def test_the_line_that_the_error_gives_opens_a_stored_result(bare):
         words = ["-c", read] if cure else ["main.py", "cured"]
         return output(*words, env={**join_env(bare), "PYTHONHASHSEED": seed})
 
-    cure = said("", "1").split("`")[-2]
-    assert said(f"\n    {cure}", "2") == "True"
+    assert said("", "1") == "True"
+    cure = said("", "2").split("`")[-2]
+    assert said(f"\n    {cure}", "3") == "True"
+
+
+@pytest.mark.parametrize(
+    ("parameters", "expected"),
+    [("n, *rest", "(self.n, *self.rest,)"), ("n, rest=(), h=0", "self.rest, <h, made anew>,)")],
+)
+def test_the_line_that_the_error_gives_makes_no_other_object(bare, parameters, expected):
+    code = STORES.replace("(s, n)", f"(s, {parameters})") % ("hash((n, T)); s.rest = rest", "s.h")
+    put({"main.py": TERM.format(code)})
+    assert expected in output("main.py", env=join_env(bare))
+
+
+def test_a_hash_that_only_a_main_block_makes_is_refused(bare):
+    code = """
+import allback, sys
+class T:
+    def __init__(s, n, h): s.n, s.h = n, h
+    def __hash__(s): return s.h
+    def __eq__(s, o): return s.n == o.n
+@allback.task
+def echo(cx, it): return it
+if __name__ == "__main__":
+    it, client = T("x", hash("x")), allback.Client()
+    job = client.job("echo") if sys.argv[1:] else client.submit("echo", echo, it)
+    try: print(it in {*job.results()})
+    except (allback.AllbackError, TypeError) as error: print(error)
+"""
+    put({"main.py": code})
+    assert output("main.py", env={**join_env(bare), "PYTHONHASHSEED": "1"}) == "True"
+    later = output("main.py", "later", env={**join_env(bare), "PYTHONHASHSEED": "2"})
+    assert "keeps a hash" in later
+
+
+EARLIER = """
+import pickle, sys, typing
+from allback import _results, AllbackError
+SYMBOLS, MADE = {{}}, []
+{}
+    def __eq__(s, o): return s.n == o.n
+if sys.argv[1:]:
+    # As commit d30d071b has written a result.
+    value = [T("y"), T("x")][1:] if issubclass(T, tuple) else {{T("y"), T("x")}}
+    open("result", "wb").write(pickle.dumps(value, 5) + _results.HASHES)
+else:
+    try: value = _results.loads(open("result", "rb").read(), ())
+    except AllbackError as error: print(error)
+    else: print(len(MADE), sorted(it.n for it in value)[0], type(value) is list or T("x") in value)
+"""
+
+
+@pytest.mark.parametrize(
+    ("code", "expected"),
+    [
+        (STORES % ("hash((n, ()))", "s.h"), "0 x True"),
+        (STORES % ("31 * hash(n) + 1", "s.h"), "0 x True"),
+        (STORES % ("hash(n); MADE.append(n)", "s.h"), "0 x True"),
+        (STORES % ("hash((n, SYMBOLS.setdefault(n, len(SYMBOLS))))", "s.h"), "keeps a hash"),
+        (STORES % ("hash((n, id(s)))", "s.h"), "keeps a hash"),
+        (
+            (
+                "class T(typing.NamedTuple('T', [('n', str), ('h', int)])):\n"
+                "    def __new__(cls, n, h=None): return super().__new__(cls, n, h or hash(n))\n"
+                "    def __hash__(s): return s.h"
+            ),
+            "0 x True",
+        ),
+    ],
+)
+def test_an_earlier_releases_result_opens_without_a_constructors_effects(code, expected):
+    put({"main.py": EARLIER.format(code)})
+    output("main.py", "write", env={**os.environ, "PYTHONHASHSEED": "1"})
+    assert expected in output("main.py", env={**os.environ, "PYTHONHASHSEED": "2"})
 
 
 def test_a_later_client_runs_no_constructor(bare):
