@@ -1,6 +1,7 @@
 //! The lemmas and the graph of waits that a load has made, by the names that their lots and nodes had.
 
 use allback_protocol::limits::{Limit, MAX_RESULTS_BYTES};
+use allback_protocol::status::SharedTally;
 use allback_protocol::suspension::records::{self, LemmaOf, Owner};
 use allback_protocol::{JobId, ScopeId};
 use rustc_hash::FxHashMap;
@@ -46,6 +47,7 @@ impl GraphLoad {
                 let mut results = self.gather(bank, maker, results, MAX_RESULTS_BYTES)?;
                 bank.lemmas.add(job, key, (&mut results, is_provisional), &mut bank.ledger);
                 results.discard(&mut bank.ledger);
+                bank.jobs.count_shared(job, SharedTally { finished: 1, ..SharedTally::default() });
             }
             LemmaOf::Lot(name) => {
                 // Otherwise a few results could take any number of reads.

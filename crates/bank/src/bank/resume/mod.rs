@@ -26,7 +26,7 @@ use allback_protocol::limits::{Limit, MAX_NAME_BYTES};
 use allback_protocol::names::Name;
 use allback_protocol::resumption::{GIVE_UP_MS, Head, Order, Progress, SILENCE_MS};
 use allback_protocol::settings::JobSettings;
-use allback_protocol::status::Verdict;
+use allback_protocol::status::{SharedTally, Verdict};
 use allback_protocol::suspension::records;
 use allback_protocol::tables::Likeness;
 use serde::{Deserialize, Serialize};
@@ -287,7 +287,8 @@ fn begin(
     *bank.jobs.resumed_mut(job).expect("it is open") =
         Some(Resumed { copy, is_whole: false, replaces, program, memory_mib: 0 });
     bank.jobs.start_clock(job, bank.clock.now_ms(), record.age_ms);
-    bank.jobs.count_shared(job, record.shared);
+    // Each finished goal counts as its lemma comes, so a job that ends before that claims none that it lacks.
+    bank.jobs.count_shared(job, SharedTally { finished: 0, ..record.shared });
     bank.loads.by_job.insert(job, Load::new(share, owner, bank.clock.now_ms()).into());
     bank.send_home(report);
     progress_of(bank, job)

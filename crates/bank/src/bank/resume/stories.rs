@@ -417,6 +417,27 @@ fn a_resume_that_is_cut_short_anywhere_gives_no_verdict_and_can_go_on_or_begin_a
 }
 
 #[test]
+fn a_job_that_is_not_whole_counts_no_finished_goal_whose_lemma_it_lacks() {
+    let mut cluster = Cluster::new(1);
+    let mut pages = copy(cluster.table());
+    let Page::Lemmas(lemmas) = &pages[2] else { panic!("the lemmas come third") };
+    let goals = lemmas.iter().filter(|it| matches!(it.of, LemmaOf::Goal { .. })).count() as u64;
+    let Page::Job(job) = &mut pages[0] else { panic!("the job comes first") };
+    job.shared.finished = goals;
+    for (sent, finished) in [(2, 0), (3, goals)] {
+        let progress = cluster.load(head(&pages), &pages[..sent]).progress();
+        let Some(Progress::Loading { job, .. }) = progress else { panic!("{progress:?}") };
+        cluster.order(Order::Abandon(job));
+        cluster.settle();
+        assert_eq!(
+            cluster.banks[0].jobs.get(job).unwrap().status(job, 0).shared.finished,
+            finished
+        );
+    }
+    assert!(goals > 0);
+}
+
+#[test]
 fn a_second_call_neither_adds_to_a_load_nor_cancels_it_while_its_owner_is_heard() {
     let mut cluster = Cluster::new(1);
     let pages = copy(cluster.table());
