@@ -77,6 +77,7 @@ Each says what happened, what found it, and what fixed it.
 - [Three waits that the rule for seated runs left out](waits-left-out.md).
 - [A worker kept the memory of a million freed tables](memory-of-freed-tables.md).
 - [A part of a cut outlived its suspension](overtaken-part-stayed.md).
+- [A task of a partial job started when its home was written off](embargo-ended-with-its-home.md).
 - [A slow repair began again for ever, and slow disks served nobody](slow-repair.md).
 - [A job was taken for a repeat of one that had other tables](same-name-other-table.md).
 - [Many small jobs that kept their lemmas crashed the first bank for good](a-mapping-for-each-small-job.md).
