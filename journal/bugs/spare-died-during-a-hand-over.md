@@ -18,6 +18,10 @@ The bank also still waits for the spare if the leader that appended the end dies
 That is a wait, and neither a loss nor a wrong answer: the bank goes on when the spares return. No rule can end it sooner. The old seats that are left see the same if the leader has committed the end,
 and now confirms jobs with those spares behind a cut. After a power loss they cannot know that either. If those machines never return, most of the bank's seats have lost their disks, which P7 does not cover.
 
+**A change of one seat of three had the same hole.** It needs no word from the spare, so it ended though the spare had died. The leaver was released, and the bank was left with two disks.
+Now every replica remembers who has handed over which seat. That replica is released only once the seat's holder has saved the end of the change, and until then may succeed the holder in spite of its notice.
+To take such a change back inside joint consensus would need a new proof. To release nobody while any seat is silent would hold up spares too. A replica that starts from a later snapshot does not remember, and as leader releases as before.
+
 **Cost.** A round trip more for a change of most seats. A spare that is silent for a second during one has to begin it again.
 
-**Tests.** `the_only_seat_stays_if_its_spare_fails_…` and the two after it in `crates/consensus/tests/notice.rs`, and `models/tests/take_back.rs`.
+**Tests.** `the_only_seat_stays_if_its_spare_fails_…` and the three after it in `crates/consensus/tests/notice.rs`, and `models/tests/take_back.rs`.

@@ -276,6 +276,40 @@ fn the_only_seat_stays_if_its_spare_fails_before_it_has_saved_the_end_of_the_cha
 }
 
 #[test]
+fn one_seat_of_several_goes_back_if_its_spare_fails_before_it_has_saved_the_end_of_the_change() {
+    for seed in 0..64 {
+        let seats = [3, 5][seed as usize % 2];
+        let (mut cluster, spare) = (healthy(seed, seats, 2), seats);
+        cluster.keeps_tokens = true;
+        cluster.kill(spare + 1);
+        cluster.run(ms(10));
+        (cluster.machines[spare].sync_time, cluster.machines[spare].defers_writes) =
+            (ms(300), true);
+        let leaver = cluster.rng.usize(..seats);
+        cluster.consensus(leaver).give_notice();
+        let is_joint = |c: &Cluster| c.machines[leaver].disk.saved.seats().len() > seats;
+        cluster.run_until(ms(5000), is_joint).unwrap();
+        match seed / 2 % 4 {
+            0 => cluster.power_off(spare),
+            1 => cluster.machines[spare].paused = true,
+            2 => cluster.isolate(spare),
+            _ => cluster.machines[spare].sync_time = ms(1_000_000),
+        }
+        if seed / 8 % 2 == 1 {
+            cluster.run(ms(100));
+            let leader = cluster.leader().filter(|&it| it != leaver);
+            leader.inspect(|&it| cluster.kill(it)).inspect(|&it| cluster.start(it));
+        }
+        assert_eq!(take_away_next(&mut cluster, ms(30_000)), None, "seed {seed}");
+        assert!(cluster.process(leaver).consensus.is_voter(), "seed {seed}");
+        assert_eq!(cluster.process(leaver).leaving, Some(Leaving::NoSpare), "seed {seed}");
+        cluster.expect_health(seats, ms(1000));
+        cluster.start(spare + 1);
+        dismiss(&mut cluster, &[leaver], ms(5000));
+    }
+}
+
+#[test]
 fn the_old_seats_stay_if_the_spares_for_most_of_them_die_during_the_change() {
     let mut taken_back = 0;
     for seed in 0..100 {

@@ -5,6 +5,7 @@
 //! The successor becomes a learner, catches up, and takes the seat
 //! by joint consensus. Each of these steps needs a majority of the old voters, so a deposed leader
 //! cannot take any. If the successor fails meanwhile, the change may be taken back (`take_back.rs`).
+//! A change of a few seats ends without it, and the former holder may then succeed it in turn.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -46,6 +47,8 @@ pub struct Seats {
     next_keep_up_to: (Time, u64),
     /// An entry that was made once a seat was about to go. A spare that lags must save it, to show that its disk has not hung.
     probe: Option<u64>,
+    /// Which seat each of these has handed over, until its holder is seen to have saved the end of that change.
+    handed_over: BTreeMap<Id, usize>,
     reported: Vec<ReplicaStatus>,
     /// The last [`Output::Seats`].
     addresses: Vec<Address>,
@@ -126,6 +129,9 @@ impl Consensus {
         if has_moved || self.learns_at_a_new_address() {
             self.seats.expects_spares_until = self.clock.now + SPARES_ANSWER_WITHIN;
         }
+        let holders = configuration.outgoing.iter().zip(&configuration.voters).enumerate();
+        let moved = holders.filter(|(_, (former, new))| former.address != new.address);
+        self.seats.handed_over.extend(moved.map(|(seat, (former, _))| (former.id, seat)));
         self.configuration = configuration;
         self.seats.changed_at = self.applied.index;
         self.is_stirred = true;
@@ -152,9 +158,23 @@ impl Consensus {
             (seat.address.clone(), if is_sound { now } else { last })
         };
         self.seats.sound_at = self.configuration.voters.iter().map(review).collect();
+        let open =
+            self.seats.handed_over.keys().filter_map(|&id| Some((id, self.untaken_seat(id)?)));
+        self.seats.handed_over = open.collect();
         if self.learns_at_a_new_address() {
             self.seats.expects_spares_until = self.clock.now + SPARES_ANSWER_WITHIN;
         }
+    }
+
+    /// The seat that this replica has handed over, unless its new holder has shown that it has taken it.
+    pub(super) fn untaken_seat(&self, former: Id) -> Option<usize> {
+        let seat = *self.seats.handed_over.get(&former)?;
+        let holder = self.configuration.voters.get(seat)?;
+        let has_saved =
+            |it: &Presence| it.name.id == holder.id && it.seats_saved_at >= self.seats.changed_at;
+        let is_taken =
+            !self.configuration.is_joint() && self.peers.at(&holder.address).is_some_and(has_saved);
+        (!is_taken).then_some(seat)
     }
 
     /// Proposes the next change of configuration, if we lead and one is due.
@@ -353,7 +373,7 @@ impl Consensus {
                 && is_as_safe(DOMAIN, &Replica::from(*spare))
                 // Earlier releases did not note the host.
                 && (holder.host.is_empty() || is_as_safe(HOST, &Replica::from(*spare)))
-                && !spare.has_notice
+                && (!spare.has_notice || self.untaken_seat(spare.name.id) == Some(seat))
         });
         let mut ranked = Vec::from_iter(spares.chain(restarted));
         ranked.sort_by_key(|it| {
