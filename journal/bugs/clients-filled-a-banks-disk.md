@@ -9,7 +9,7 @@
 **Clients' tables.** To refuse all of those too was undone: a tester showed that it refused a repeated `submit` of a job that exists, since that puts its program first.
 Now they are refused once all clients together keep 10,000 references at that bank, which we estimate at a few megabytes of the 64 MiB that are kept free. Reading is never refused.
 
-**Still open.** A table that contains others lives at their bank, but only the client's own bank refuses it. That is bounded by the limit of 16 million references. A replica whose disk fills stops, and has confirmed nothing that it has not saved.
+A table that contains others lives at their bank, which refuses its contents by the same number. The error names the limit on clients' references, since the answer between banks has no room for a reason. A replica whose disk fills stops, and has confirmed nothing that it has not saved.
 
 **Cost.** `pin` and `put` can be refused for room, and so can a repeated `submit` with a program beside 10,000 tables.
 

@@ -236,7 +236,7 @@ impl Limit {
             Limit::ClientsReferences => (
                 Count(MAX_CLIENTS_REFERENCES),
                 "references that all clients keep at one bank",
-                "drop or unpin tables, or have tasks put them",
+                "drop or unpin tables, or have tasks put them. A bank whose disk is nearly full takes far fewer",
             ),
             Limit::TasksReferences => (
                 Count(MAX_TASKS_REFERENCES),

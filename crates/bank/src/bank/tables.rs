@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use allback_credit::Share;
 use allback_protocol::commit::{self, Refusal, Reply};
-use allback_protocol::limits::{Limit, MAX_PAYLOAD_BYTES};
+use allback_protocol::limits::{Limit, MAX_CLIENTS_REFERENCES_WITHOUT_ROOM, MAX_PAYLOAD_BYTES};
 use allback_protocol::membership::Removal;
 use allback_protocol::message::Lane;
 use allback_protocol::nesting::Extent;
@@ -163,8 +163,7 @@ impl Bank {
     pub(super) fn run_remote_call(&mut self, remote_call: RemoteCall) {
         match remote_call {
             RemoteCall::Out(worker, work) => {
-                let (purpose, references) =
-                    work.run(&mut self.contents, &mut self.catalog, &mut self.ledger, &self.rules);
+                let (purpose, references) = self.do_work(work);
                 let answer = RemoteCall::Back(worker, purpose, references);
                 self.channels.with(worker.bank).push(Lane::Work, &Item::RemoteCall(answer));
             }
@@ -236,14 +235,21 @@ impl Bank {
         }
         let work = work(self)?;
         if purpose.home() == self.id {
-            return Ok(Some(
-                work.run(&mut self.contents, &mut self.catalog, &mut self.ledger, &self.rules).1,
-            ));
+            return Ok(Some(self.do_work(work).1));
         }
         self.identities.committing(worker).remote_calls.begin(purpose);
         let call = Item::RemoteCall(RemoteCall::Out(worker, work));
         self.channels.with(purpose.home()).push(Lane::Work, &call);
         Ok(None)
+    }
+
+    fn do_work(&mut self, work: TableWork) -> (Purpose, References) {
+        let mut rules = self.rules;
+        if self.jobs.are_refused {
+            rules.clients_references =
+                rules.clients_references.min(MAX_CLIENTS_REFERENCES_WITHOUT_ROOM);
+        }
+        work.run(&mut self.contents, &mut self.catalog, &mut self.ledger, &rules)
     }
 
     fn hand_out_all(&mut self, worker: WorkerId, shares: References) -> Reply {

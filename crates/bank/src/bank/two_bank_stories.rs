@@ -305,6 +305,32 @@ fn a_bank_that_is_away_hears_the_end_of_a_job_that_it_cancelled_itself() {
 }
 
 #[test]
+fn a_bank_without_room_takes_few_references_from_the_clients_of_another() {
+    let few = allback_protocol::limits::MAX_CLIENTS_REFERENCES_WITHOUT_ROOM;
+    let [mut first, mut second] = two_banks();
+    apply(&mut second, Command::RefuseJobs(true));
+    let Reply::Table(inner, extent) = ask(&mut first, Request::OpenTable) else { panic!() };
+    let mut call = |second: &mut Bank, request: Request| {
+        assert_eq!(ask(&mut first, request.clone()), Reply::Later);
+        second.apply(&batch(&mut first, second));
+        first.apply(&batch(second, &first));
+        ask(&mut first, request)
+    };
+    let Reply::Tables(ids) = call(&mut second, Request::ReserveIds { home: BankId(1), count: 2 })
+    else {
+        panic!()
+    };
+    let references = vec![(inner, extent); few];
+    let fill =
+        |n: usize| Request::Fill { table: ids[n].0, references: references.clone(), job: None };
+    assert_eq!(call(&mut second, fill(0)), Reply::Ok);
+    let over = Reply::Refused(Refusal::OverLimit(Limit::ClientsReferences));
+    assert_eq!(call(&mut second, fill(1)), over);
+    apply(&mut second, Command::RefuseJobs(false));
+    assert_eq!(call(&mut second, fill(1)), Reply::Ok);
+}
+
+#[test]
 fn a_client_cannot_fill_a_bank_with_the_references_inside_tables() {
     let over = Reply::Refused(Refusal::OverLimit(Limit::ClientsReferences));
     let [mut first, mut second] = two_banks();
