@@ -20,6 +20,10 @@ These were reasoned, and only the last was built. The folder's name has a random
 
 A cluster that is the owner's alone keeps its keys inside, since its tasks may read them anyway. So does a temporary one.
 
+**A tester broke the first version in four ways.** With `--dir` on a volume, it moved the only keys to the container's own disk: now `up` asks for `--keys-in` there.
+To rename the folder above both stopped `up`: it now finds the keys beside it by their random name. A relative link would have broken every backup instead.
+A start that was killed amid the copy left keys that no later shield covered: the link is now made first. And `LocalCluster` under `ALLBACK_TLS` left its keys in `/var/tmp`.
+
 **If the keys are gone,** `up` stops and says how to get new ones. To make them unasked would lock out every client because a disk was not mounted yet.
 
 **`restore` makes that one link again,** though it [leaves out all others](bugs/task-read-the-authoritys-key.md). It copies nothing that the link leads to.

@@ -72,6 +72,7 @@ class LocalCluster(Client):
                 dir = tempfile.mkdtemp("", "allback-", os.path.abspath(parent))
                 cleanup.callback(weakref.finalize(self, _remove, dir, os.getpid()))
                 cleanup.callback(self._keep_logs)
+                flags.append(f"--keys-in={dir}")
             self.dir = Path(dir).absolute()
             self.logs = self.dir / "logs"
             join = _up([f"--dir={self.dir}", *flags, "--", *worker], cleanup)

@@ -209,6 +209,14 @@ def test_a_killed_script_leaves_no_process(tmp_path):
     within(10, lambda: all(map(is_gone, nodes)))
 
 
+def test_a_temporary_cluster_leaves_no_keys_behind(tmp_path, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    monkeypatch.setenv("ALLBACK_TLS", "true")
+    with allback.LocalCluster(1):
+        assert list(tmp_path.rglob("ca.key"))
+    assert not list(tmp_path.rglob("*.key"))
+
+
 def test_a_script_without_a_main_guard_is_told_so(tmp_path):
     ran = run(write(tmp_path, WAITER.replace('__name__ == "__main__"', "True")))
     assert ran.returncode == 1

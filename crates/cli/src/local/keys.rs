@@ -5,7 +5,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
 use allback_net::make_private;
@@ -29,6 +29,13 @@ pub fn provide(cluster: &Path, are_shared: bool) -> Result<()> {
         fs::rename(cluster.join(NEW_LINK), &dir)?;
     }
     if let Ok(target) = fs::read_link(&dir) {
+        let beside = cluster.canonicalize()?.with_file_name(target.file_name().unwrap_or_default());
+        if !dir.exists() && beside.join("operator").is_dir() {
+            // The folder that has both was moved.
+            _ = fs::remove_file(cluster.join(NEW_LINK));
+            symlink(beside, cluster.join(NEW_LINK))?;
+            fs::rename(cluster.join(NEW_LINK), &dir)?;
+        }
         ensure!(
             dir.exists(),
             "this cluster's keys are not in {}. Put them back there, or delete the link {} to get new \
@@ -70,16 +77,23 @@ pub fn move_out(cluster: &Path, parent: Option<&Path>) -> Result<Option<PathBuf>
         return Ok(None);
     }
     let cluster = cluster.canonicalize()?;
-    let parent = parent.or(cluster.parent()).unwrap_or(&cluster);
+    let parent = parent.map_or_else(|| lasting_parent(&cluster), Ok)?;
     let mut prefix = cluster.file_name().unwrap_or_default().to_owned();
     prefix.push(".keys-");
     let copy = || -> io::Result<PathBuf> {
-        fs::create_dir_all(parent)?;
-        let keys = TempDir::with_prefix_in(&prefix, parent.canonicalize()?)?;
-        copy_durably(&dir, keys.path())?;
+        // The link comes first, so that a start which is cut short leaves no keys that the next does not know of.
+        if !link.is_dir() {
+            fs::create_dir_all(parent)?;
+            let keys = TempDir::with_prefix_in(&prefix, parent.canonicalize()?)?.keep();
+            File::open(parent)?.sync_all()?;
+            _ = fs::remove_file(&link);
+            symlink(keys, &link)?;
+            File::open(&cluster)?.sync_all()?;
+        }
+        let keys = fs::read_link(&link)?;
         // A rule that has Git ignore the cluster's folder does not match this one.
-        fs::write(keys.path().join(".gitignore"), "*\n")?;
-        File::open(parent)?.sync_all().map(|()| keys.keep())
+        fs::write(keys.join(".gitignore"), "*\n")?;
+        copy_durably(&dir, &keys).map(|()| keys)
     };
     let keys = copy().with_context(|| {
         format!(
@@ -87,13 +101,22 @@ pub fn move_out(cluster: &Path, parent: Option<&Path>) -> Result<Option<PathBuf>
             parent.display()
         )
     })?;
-    _ = fs::remove_file(&link);
-    symlink(&keys, &link)?;
     fs::rename(&dir, cluster.join(UNFINISHED))?;
     fs::rename(link, dir)?;
     File::open(&cluster)?.sync_all()?;
     fs::remove_dir_all(cluster.join(UNFINISHED))?;
     Ok(Some(keys))
+}
+
+/// The folder above a volume may be a container's own, and the only keys would go with that.
+fn lasting_parent(cluster: &Path) -> Result<&Path> {
+    let parent = cluster.parent().unwrap_or(cluster);
+    ensure!(
+        fs::metadata(parent)?.dev() == fs::metadata(cluster)?.dev(),
+        "{} is a volume of its own, and its keys must be kept outside it: name a folder that lasts with --keys-in",
+        cluster.display()
+    );
+    Ok(parent)
 }
 
 /// Whether this is the link that leads from a cluster's folder to its keys.
@@ -111,6 +134,7 @@ fn copy_durably(from: &Path, to: &Path) -> io::Result<()> {
         if kind.is_dir() {
             copy_durably(&from, &to)?;
         } else if kind.is_symlink() {
+            _ = fs::remove_file(&to);
             symlink(fs::read_link(from)?, to)?;
         } else {
             fs::copy(from, &to)?;
@@ -138,4 +162,41 @@ fn a_move_that_was_interrupted_is_finished_and_keys_that_are_gone_are_not_replac
     fs::remove_dir_all(&keys).unwrap();
     let error = provide(&cluster, true).unwrap_err().to_string();
     assert!(error.contains(keys.to_str().unwrap()), "{error}");
+}
+
+#[test]
+fn a_copy_that_was_interrupted_leaves_no_second_folder_with_keys() {
+    let top = tempfile::tempdir().unwrap();
+    let cluster = top.path().join("cluster");
+    fs::create_dir(&cluster).unwrap();
+    provide(&cluster, true).unwrap();
+    let keys = move_out(&cluster, None).unwrap().unwrap();
+    fs::rename(cluster.join(CREDENTIALS), cluster.join(NEW_LINK)).unwrap();
+    copy_durably(&keys, &cluster.join(CREDENTIALS)).unwrap();
+    fs::remove_dir_all(keys.join("worker")).unwrap();
+
+    provide(&cluster, true).unwrap();
+    assert_eq!(move_out(&cluster, None).unwrap(), Some(keys));
+    assert!(cluster.join("credentials/worker").is_dir());
+}
+
+#[test]
+fn keys_that_were_moved_together_with_their_cluster_are_found() {
+    let top = tempfile::tempdir().unwrap();
+    let [before, after] = ["before", "after"].map(|it| top.path().join(it));
+    let key = |parent: &Path| fs::read(parent.join("cluster/credentials/ca.key")).unwrap();
+    fs::create_dir_all(before.join("cluster")).unwrap();
+    provide(&before.join("cluster"), true).unwrap();
+    move_out(&before.join("cluster"), None).unwrap();
+    let old = key(&before);
+
+    fs::rename(&before, &after).unwrap();
+    provide(&after.join("cluster"), true).unwrap();
+    assert_eq!(key(&after), old);
+}
+
+#[test]
+fn keys_are_not_moved_off_a_volume_unasked() {
+    let error = move_out(Path::new("/proc"), None).unwrap_err().to_string();
+    assert!(error.contains("is a volume"), "{error}");
 }
