@@ -42,8 +42,14 @@ A bank that was down knows nothing of its lease, and gets what is left of that o
 
 In the simulator, the write-off waits 12 to 15 s with a witness and 660 to 664 s without. Leaders behind the cut are killed meanwhile. They still answer after 5 minutes, and never once the wait is over.
 
-**What it trusts.** A replica whose clock stands still while it is paused, as on a machine that is suspended, sees the first bank vanish and nothing else. A sound replica sees the same in an outage.
-And the command looks before it orders. A bank that returns between those two steps, and is cut off again before the order reaches it, has a new lease. That is a round trip, unless the command is paused just then.
+**The first bank looks again as it takes the order.** At first only the command looked, and we took the gap for a round trip. But each look waits 2 s for the lost bank, and the command may be paused.
+On real processes, a bank that had returned and was sound was then written off with its job. Now the order says for how long the first bank had not heard that bank. The leader refuses it if that silence has been broken, and otherwise closes that bank's link.
+A new link is welcomed only through the log, and so behind the order. A position in the order would have needed a stored field, and would miss a bank that only calls.
+
+**A replica's server goes by `CLOCK_BOOTTIME`.** We had argued that a suspended machine looks just like an outage of the first bank. That was wrong, since only `CLOCK_MONOTONIC` leaves a suspend out.
+With that clock held back by a preloaded library, a bank that was written off meanwhile gave a lost job's verdict.
+
+**What it trusts.** A hypervisor that freezes a VM may stop every clock in it. The replica then sees the first bank vanish and nothing else, as a sound replica does in an outage. The time of day is no help, since it may jump.
 
 ## What it costs
 

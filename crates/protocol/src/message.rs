@@ -483,6 +483,9 @@ pub enum Query {
     Silence(BankId),
     /// For how long it has had no word at all from each of the others.
     Unheard,
+    /// The request to write off a bank, if the first has had no word from it for as long as the asker last saw.
+    /// Otherwise the answer is [`Answer::Silence`].
+    WriteOff(BankId, std::time::Duration),
     /// How far the removals of banks have come, and what was written off.
     Membership,
     /// How this bank is.

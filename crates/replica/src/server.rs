@@ -17,7 +17,7 @@ use crate::room::Room;
 use crate::stop::{Order, Report, Stage, at_barrier};
 use crate::stragglers::Straggler;
 use crate::surveys::Surveys;
-use crate::turns::{self, Alarm, PageFaults, Stopwatch};
+use crate::turns::{self, Alarm, PageFaults, Stopwatch, Uptime};
 use crate::{Bridge, Ending, Error, Options, Replication, Request, random, revocations};
 
 /// How long the server may apply entries before it turns to its links again.
@@ -61,11 +61,11 @@ async fn serve_one_log(options: &Options, notice: &mut Notice) -> Result<Option<
     let security = Security::load(options.credentials.as_deref(), &[Role::Replica])?;
     security.revoke(revocations::recall(&options.dir));
     // In this order a delay makes time stamps late. An early one could put a verdict before its last task.
-    let (started, mut server) = (Instant::now(), new_server(options)?);
+    let (started, began, mut server) = (Uptime::start(), Instant::now(), new_server(options)?);
     let mut replication = Replication::start(options, security.clone()).await?;
     tracing::info!(bank = options.bank, address = options.listen, "a replica listens");
     let mut hub = Hub::new(Service::Bank, security.clone());
-    let (mut bridge, mut alarm, mut warn_at) = (Bridge::default(), Alarm::new(started), started);
+    let (mut bridge, mut alarm, mut warn_at) = (Bridge::default(), Alarm::new(began), began);
     let (mut surveys, mut faults) = (Surveys::default(), PageFaults::default());
     let mut room = Room::watch(options.dir.clone())?;
     let mut straggler = Straggler::new(options, security.clone());
@@ -75,7 +75,7 @@ async fn serve_one_log(options: &Options, notice: &mut Notice) -> Result<Option<
     }
     let (mut revoked, mut halted_at) = (0, None);
     // A barrier that is only replayed, from a stop that was given up long ago, must hold nothing up.
-    let mut held_until = started;
+    let mut held_until = began;
     loop {
         let mut next_output = None;
         tokio::select! {
@@ -85,7 +85,7 @@ async fn serve_one_log(options: &Options, notice: &mut Notice) -> Result<Option<
             Some(survey) = surveys.next() => {
                 surveys.finish(survey, &mut server).into_iter().for_each(|it| replication.request(it));
             }
-            () = alarm.at(server.poll_timeout()) => {}
+            () = alarm.by(started, server.poll_timeout()) => {}
             Some(hints) = finder.next() => {
                 replication.request(Request::Hints(hints));
                 server.handle_first_bank(finder.join.clone());

@@ -4,6 +4,7 @@ use std::pin::Pin;
 use std::time::{Duration, Instant};
 
 use allback_protocol::status::Stall;
+use rustix::time::ClockId;
 use tokio::runtime::Runtime;
 use tokio::time::Sleep;
 
@@ -32,6 +33,28 @@ impl Alarm {
         }
         self.sleep.as_mut().await;
         allback_net::catch_up(deadline).await;
+    }
+
+    /// The same for a `time` on another `clock`.
+    pub async fn by(&mut self, clock: Uptime, time: Duration) {
+        // In whole milliseconds, or each call would move the timer.
+        let slept = clock.elapsed().saturating_sub(self.started.elapsed()).as_millis();
+        self.at(time.saturating_sub(Duration::from_millis(slept as u64))).await
+    }
+}
+
+/// The time since a start. Unlike an [`Instant`], it runs on while the machine is suspended, so a bank
+/// knows afterwards that it was down and may have been written off.
+#[derive(Clone, Copy)]
+pub struct Uptime(Duration);
+
+impl Uptime {
+    pub fn start() -> Uptime {
+        Uptime(read(ClockId::Boottime))
+    }
+
+    pub fn elapsed(self) -> Duration {
+        read(ClockId::Boottime) - self.0
     }
 }
 
@@ -73,8 +96,11 @@ impl PageFaults {
 
 /// For how long this thread has had a core.
 fn computed() -> Duration {
-    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
-    time.try_into().expect("it is not negative")
+    read(ClockId::ThreadCPUTime)
+}
+
+fn read(clock: ClockId) -> Duration {
+    rustix::time::clock_gettime(clock).try_into().expect("it is not negative")
 }
 
 pub fn runtime() -> Result<Runtime, Error> {

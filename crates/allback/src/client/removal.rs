@@ -1,13 +1,15 @@
 //! What an operator does about banks, disks and credentials that are to go, or are gone.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use allback_protocol::BankId;
-use allback_protocol::commit::{Refusal, Request};
+use allback_protocol::commit::{Refusal, Reply, Request};
 use allback_protocol::credential::Credential;
 use allback_protocol::kind::Kind;
 use allback_protocol::membership::{
-    MAX_WRITTEN_OFF, Membership, Order, Removal, SILENCE_OF_THE_LOST, WrittenOff, may_still_serve,
+    MAX_WRITTEN_OFF, Membership, Order, Removal, SILENCE_OF_THE_LOST, Unheard, WrittenOff,
+    may_still_serve,
 };
 use allback_protocol::message::{Answer, Query};
 use allback_worker::Handles;
@@ -85,12 +87,17 @@ impl Client {
     /// For how much longer `bank` could answer for jobs if it ran on behind a cut. That is up to 11 minutes, unless
     /// the first bank and another both miss it.
     pub fn bank_may_serve_for(&self, bank: BankId) -> Result<Duration, Error> {
+        Ok(may_still_serve(bank, &self.unheard()?))
+    }
+
+    /// What each bank that answers says of the others.
+    fn unheard(&self) -> Result<BTreeMap<BankId, Unheard>, Error> {
         let answers = self.query_every_bank(Query::Unheard)?.into_iter();
         let said = answers.filter_map(|(by, answer)| match answer {
             Some(Answer::Unheard(unheard)) => Some((by, unheard)),
             _ => None,
         });
-        Ok(may_still_serve(bank, &said.collect()))
+        Ok(said.collect())
     }
 
     /// Declares a bank lost for good, with the [jobs, pins](Client::lost_with) and tables whose home it was.
@@ -101,20 +108,39 @@ impl Client {
     /// meanwhile. Once this returns, the cluster goes on with it by itself.
     pub fn write_off_bank(&self, bank: BankId) -> Result<(), Error> {
         self.wait_until_missed(bank)?;
-        while !self.bank_may_serve_for(bank)?.is_zero() {
-            if self.trades_with(bank)? {
+        loop {
+            let said = self.unheard()?;
+            if may_still_serve(bank, &said).is_zero() {
+                let by_first = said.get(&BankId::FIRST).and_then(|it| it.get(&bank));
+                if self.write_off_if_unheard(bank, by_first.copied().unwrap_or_default())? {
+                    return Ok(());
+                }
+            } else if self.trades_with(bank)? {
                 return Err(Error::BankIsBack(bank));
             }
             std::thread::sleep(POLL);
         }
-        self.order(Order::WriteOffBank(bank))
     }
 
     /// Like [`Client::write_off_bank`], but [waits at most 12 s](Client::wait_until_missed). Call it only if you
     /// know that none of the bank's replicas runs. Any that do may confirm jobs which then vanish.
     pub fn write_off_stopped_bank(&self, bank: BankId) -> Result<(), Error> {
         self.wait_until_missed(bank)?;
-        self.order(Order::WriteOffBank(bank))
+        while !self.write_off_if_unheard(bank, Duration::ZERO)? {
+            std::thread::sleep(POLL);
+        }
+        Ok(())
+    }
+
+    /// The first bank looks again as it takes the order, which may be long after this client has looked.
+    fn write_off_if_unheard(&self, bank: BankId, unheard: Duration) -> Result<bool, Error> {
+        self.check_may_change()?;
+        match self.ask(Query::WriteOff(bank, unheard))? {
+            Answer::Reply(Reply::Ok) => Ok(true),
+            Answer::Silence(Some(_)) => Ok(false),
+            Answer::Silence(None) => Err(Error::BankIsBack(bank)),
+            _ => Err(Error::Protocol),
+        }
     }
 
     /// Stops waiting for these disks and tables. A read that finds no copy of such a table, or of one

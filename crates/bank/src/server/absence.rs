@@ -14,7 +14,7 @@ use allback_protocol::membership::{HOME_LEASE, OUTAGE, Unheard};
 
 use super::ServerState;
 use super::leader::Leader;
-use super::peer::Peer;
+use super::peer::{AWAY, Peer};
 use super::proposals::Proposals;
 use crate::Bank;
 use crate::command::Command;
@@ -110,6 +110,26 @@ impl Leader {
         let listed = routes.filter(|it| it.was_reachable || bank.id == BankId::FIRST);
         let time = |id| self.peers.get(&id).map_or(Duration::ZERO, |it| it.unheard_for(now));
         listed.map(|it| (it.info.id, time(it.info.id))).collect()
+    }
+
+    /// Makes sure that a bank which is about to be written off has been `unheard` for so long, and gets no new
+    /// lease on a link that it has left open. Otherwise it gives that bank's silence, since the order is out of date.
+    pub fn part_with(
+        &mut self,
+        state: &mut ServerState,
+        lost: BankId,
+        unheard: Duration,
+        now: Time,
+    ) -> Result<(), Option<Duration>> {
+        let is_member = state.bank.directory.get(lost).is_some();
+        let Some(peer) = self.peers.get_mut(&lost).filter(|_| is_member) else { return Ok(()) };
+        let silence = peer.silence(now);
+        // A new leader has yet to hear of any bank.
+        if silence < Some(AWAY) || peer.unheard_for(now) < unheard {
+            return Err(silence);
+        }
+        peer.incoming.take().inspect(|it| state.links.close(it.link));
+        Ok(())
     }
 
     /// This leader has been paused for an [`OUTAGE`]. What waits on its links was said before that, so it dials anew.

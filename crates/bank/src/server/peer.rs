@@ -27,7 +27,7 @@ const LAG: Duration = Duration::from_millis(100);
 pub(super) const UNREACHABLE: Duration = Duration::from_millis(700);
 
 /// A bank that stays so for longer than an election takes is away: its workers' disks get no copies, and it gets no workers.
-const AWAY: Duration = Duration::from_secs(2);
+pub(super) const AWAY: Duration = Duration::from_secs(2);
 
 /// The other banks.
 #[derive(Default)]

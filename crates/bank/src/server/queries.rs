@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use allback_protocol::commit::Refusal;
+use allback_protocol::commit::{Refusal, Request};
 use allback_protocol::goal::Lemma;
 use allback_protocol::limits::{PAGE_BYTES, PAGE_ITEMS};
 use allback_protocol::link::{LinkId, Time};
-use allback_protocol::membership::WrittenOff;
+use allback_protocol::membership::{Order, WrittenOff};
 use allback_protocol::message::{Answer, BankInfo, FromBank, Query};
 use allback_protocol::names::Name;
 use allback_protocol::status::{BankStatus, Explanation, JobStatus, WorkerStatus};
@@ -45,6 +45,7 @@ pub(super) fn take(
     let role = links.role(link);
     let refusal = match &query {
         Query::Request(request) if !role.may_request(request) => Some(Refusal::NotAllowed(role)),
+        Query::WriteOff(..) if !role.may_remove() => Some(Refusal::NotAllowed(role)),
         // That only shows the way, so it does no harm if the state is old.
         _ => leader.check_home(bank, &query, now).err(),
     };
@@ -62,6 +63,15 @@ pub(super) fn take(
                 links.close(link);
             }
         }
+        Query::WriteOff(lost, unheard) => match leader.part_with(state, lost, unheard, now) {
+            Ok(()) => {
+                let order = Request::Remove(Order::WriteOffBank(lost));
+                take(leader, state, link, id, Query::Request(order.into()), now)
+            }
+            Err(silence) => {
+                state.links.send(link, &FromBank::Answer { id, answer: Answer::Silence(silence) });
+            }
+        },
         Query::Witnessed(_) => leader.proposals.wait(Waiter::Witnessed(link, id)),
         Query::Explain(account) => leader.proposals.wait(Waiter::Explain(link, id, account)),
         query => leader.readers.unconfirmed.push((link, id, query)),
@@ -201,7 +211,7 @@ impl Leader {
             Query::Drain(workers) => self.workers.to_drain(state, workers)?,
             Query::Reliance(disks) => Answer::Reliance(self.reliance(bank, disks, now)),
             Query::Unrecorded(ids) => Answer::Unrecorded(unrecorded(bank, ids.clone())),
-            Query::Request(_) | Query::Witnessed(_) => return None,
+            Query::Request(_) | Query::WriteOff(..) | Query::Witnessed(_) => return None,
             &Query::CutPage { cut, bank: keeper, page } if keeper == bank.id => {
                 bank.suspensions.page(cut, page).map_or_else(Answer::Refused, Answer::Page)
             }

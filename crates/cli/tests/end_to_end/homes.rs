@@ -288,6 +288,86 @@ fn a_bank_that_was_written_off_during_a_pause_answers_for_no_job() {
     assert!(answer.code != Some(0) && answer.stdout.is_empty(), "{}", answer.stdout);
 }
 
+/// Leaves out of the monotonic clock as many seconds as the file `$SLEPT` has bytes, as a suspended machine does.
+const SLEEPING_CLOCK: &str = r#"
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+static long slept(void) {
+    struct stat about;
+    return stat(getenv("SLEPT"), &about) ? 0 : about.st_size;
+}
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    long seconds, failed;
+    do {
+        seconds = slept();
+        failed = syscall(SYS_clock_gettime, clock, time);
+    } while (seconds != slept());
+    if (clock == CLOCK_MONOTONIC) time->tv_sec -= seconds;
+    return failed;
+}
+"#;
+
+#[test]
+fn a_bank_that_was_written_off_while_its_machines_slept_answers_for_no_job() {
+    let turn = Turn::take();
+    let [source, library, slept] = ["clock.c", "clock.so", "slept"].map(|it| turn.path(it));
+    std::fs::write(&source, SLEEPING_CLOCK).unwrap();
+    std::fs::write(&slept, "").unwrap();
+    let mut compile = std::process::Command::new("cc");
+    assert_eq!(
+        run(compile.args(["-shared", "-fPIC", "-o"]).arg(&library).arg(source)).code,
+        Some(0)
+    );
+    let mut site = Site::start(&turn, 2);
+    for seat in 0..3 {
+        site.stop(1, seat);
+        site.run_with(1, seat, &[("LD_PRELOAD", library.clone()), ("SLEPT", slept.clone())]);
+    }
+    let client = connect(&site.addresses.concat().join(","));
+    let name = name_at(&client, 1, "job");
+    let lost = client.submit_json(&name, "unknown", "{}").unwrap();
+    lost.cancel().unwrap();
+    lost.wait().unwrap();
+    site.signal(1, libc::SIGSTOP);
+    let began = std::time::Instant::now();
+    eventually("it is written off", || {
+        run(&mut site.command("write-off bank 1 --replicas-are-stopped")).code == Some(0)
+    });
+    (0..3).for_each(|seat| site.stop(0, seat));
+    std::fs::write(&slept, vec![0; began.elapsed().as_secs() as usize - 1]).unwrap();
+    site.signal(1, libc::SIGCONT);
+
+    let status =
+        format!("status {name} --connect-timeout 5s --join {}", site.addresses[1].join(","));
+    let answer = run(&mut allback(&status));
+    assert!(answer.code != Some(0) && answer.stdout.is_empty(), "{}", answer.stdout);
+}
+
+#[test]
+fn a_bank_that_returns_while_its_write_off_is_paused_is_kept() {
+    let turn = Turn::take();
+    let site = Site::start(&turn, 3);
+    let client = connect(&site.join());
+    let job = client.submit_json(&name_at(&client, 1, "job"), "unknown", "{}").unwrap();
+    site.signal(1, libc::SIGSTOP);
+    eventually("it may be written off", || client.bank_may_serve_for(BankId(1)).unwrap().is_zero());
+    // It looks three times, and each look waits 2 s for that bank. This is amid the last.
+    let order = Process::capture(&mut site.command("write-off bank 1"));
+    std::thread::sleep(Duration::from_secs(5));
+    signal(order.pid(), libc::SIGSTOP);
+    assert!(client.membership().unwrap().removals.is_empty(), "it was paused too late");
+    site.signal(1, libc::SIGCONT);
+    eventually("it trades", || client.bank_may_serve_for(BankId(1)).unwrap().as_secs() >= 12);
+    eventually("it is a home", || job.status().is_ok());
+    signal(order.pid(), libc::SIGCONT);
+    let ran = order.finish();
+    assert!(ran.code == Some(1) && ran.stderr.contains("answers"), "{ran:?}");
+    assert!(client.membership().unwrap().removals.is_empty());
+}
+
 #[test]
 fn the_write_off_of_the_only_other_bank_waits_for_its_lease_and_says_so() {
     let turn = Turn::take();

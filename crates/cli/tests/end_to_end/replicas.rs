@@ -545,12 +545,17 @@ impl<'a> Site<'a> {
     }
 
     pub fn run(&mut self, bank: usize, seat: usize) {
+        self.run_with(bank, seat, &[]);
+    }
+
+    pub fn run_with(&mut self, bank: usize, seat: usize, variables: &[(&str, PathBuf)]) {
         let (address, peers) = (&self.addresses[bank][seat], self.addresses[bank].join(","));
         let mut command = allback(&format!(
             "bank --bank {bank} --listen {address} --peers {peers} --join {} {} --dir",
             self.join(),
             self.flags
         ));
+        command.envs(variables.iter().cloned());
         self.running.insert((bank, seat), Process::start(command.arg(self.dir(bank, seat))));
     }
 
