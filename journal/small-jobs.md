@@ -113,3 +113,7 @@ Such a job wants nothing more, so it now stays light. At first we counted only t
 A flood of lines still makes a small job wait now and then: 1.6 s, once in 130 jobs. That was not traced.
 
 `service-giants-calm` failed in its first run here, in a test build on a busy machine. The giant's first task spawned for 0.6 s and was billed for that, but had recorded only the 3 µs before its first spawn. The bill was right. That task now records that it still runs.
+
+`service-giants-processes` broke P5 in its first run, and was not repeated. After a power loss of all banks, one job waited 5.92 s for its verdict and another ran nothing for 5.33 s.
+The replicas took up to 1.4 s to read their folders, and 2.2 and 3.1 s passed between the start of a bank's roll call and the hand-over that follows it. Tasks began 0.6 s after the later hand-over.
+Its four cores also ran a build and three other clusters. Whether that explains it is not known. The six other `service` scenarios passed.
