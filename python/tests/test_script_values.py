@@ -208,23 +208,24 @@ def run_with_a_setting(edit, words):
 
 
 @pytest.mark.parametrize("words", WORDS)
-@pytest.mark.parametrize("folder", ["{}/", ""], ids=["original", "copy"])
-def test_a_tasks_interpreter_reads_no_edit(tmp_path, words, folder):
-    edit = f"os.system('sed -i s/=.1$/=1000/ {folder.format(tmp_path)}rules.py')"
-    ran = run_with_a_setting(edit, words)
+def test_a_tasks_interpreter_reads_no_edit_of_the_original(tmp_path, words):
+    ran = run_with_a_setting(f"os.system('sed -i s/=.1$/=1000/ {tmp_path}/rules.py')", words)
     assert ran.stdout == "(9, 1)\n", ran.stdout + ran.stderr
 
 
 @pytest.mark.parametrize(
-    "edit, said",
+    "edit, words, name",
     [
-        ("os.system('echo >>rules.py')", "(9, 1)\n"),
-        ("os.system('echo N = 2 >>config.py')", "(9, 1)\n"),
+        *(("sed -i s/=.1$/=1000/ rules.py", it, "sed") for it in WORDS),
+        ("echo >>rules.py", WORDS[0], "rules.py"),
+        ("echo N = 2 >>config.py", WORDS[0], "config.py"),
     ],
 )
-def test_a_job_with_a_setting_goes_on_if_no_interpreter_has_read_an_edit(edit, said):
-    ran = run_with_a_setting(edit, WORDS[0])
-    assert ran.stdout == said, ran.stdout + ran.stderr
+def test_a_job_gives_no_answer_once_a_child_has_edited_its_copy(tmp_path, edit, words, name):
+    ran = run_with_a_setting(f"os.system({edit!r})", words)
+    assert ran.stdout == ""
+    assert f"JobFailed: task `solve` at depth 0: {tmp_path}/{name}" in ran.stderr
+    assert "was written or deleted while the task ran" in ran.stderr
 
 
 LAZY = """
