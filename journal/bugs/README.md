@@ -69,6 +69,7 @@ Each says what happened, what found it, and what fixed it.
 - [A healthy worker was shunned for a loan that it had passed on](forwarder-was-blamed.md).
 - [Beside 32 long jobs, a new one never started](no-start-beside-32-jobs.md).
 - [Turns began with the oldest job at each restart of a worker](turns-began-anew.md).
+- [A job lost its turn whenever its only task could not be passed](turn-lost-to-a-pass.md).
 - [A task that changed the working directory made workers delete pinned tables](working-directory.md).
 - [A client could overwrite any table, and one table could have two contents](other-bytes.md).
 - [One read error deleted a sound copy, and a dead disk was never repaired](passing-read-errors.md).

@@ -20,6 +20,7 @@ use super::deferred::Budget;
 use super::directory::{Directory, Route};
 use super::identities::{Identities, Identity};
 use super::job_part::JobParts;
+use super::levels::End;
 use super::ready_queue::ReadyQueue;
 use super::set_aside::SetAside;
 use super::sticky::Sticky;
@@ -290,11 +291,8 @@ impl Queues {
                 if budget.is_spent() && !taken.is_empty() {
                     return taken;
                 }
-                let Some(task) = queue.pop_next_of(parts, job) else { break };
-                if !can_run(task.kind) || task.is_large() {
-                    queue.push(parts, task);
-                    break;
-                }
+                let suits = |task: &Task| can_run(task.kind) && !task.is_large();
+                let Some(task) = queue.pop_if(parts, job, End::Next, suits) else { break };
                 budget.spend(0, task.payload.len());
                 taken.push(task);
             }
@@ -562,4 +560,27 @@ fn a_task_waits_for_a_larger_workers_return_only_if_that_had_its_type_and_its_sl
             .has_ever_fitted(Class { kind: kinds[0], size: Some(Size { extra_slots, memory_mib }) })
     };
     assert_eq!([(0, 201), (3, 201), (0, 501)].map(has_fitted), [true, false, false]);
+}
+
+#[test]
+fn a_job_keeps_its_turn_when_its_only_task_cannot_be_passed() {
+    let parts = &mut JobParts::default();
+    let (mut queues, bank) = (Queues::new(parts), BankId::FIRST);
+    let mut ledger = allback_credit::Ledger::new(bank, 64);
+    let mut add_job = |parts: &mut JobParts| {
+        let task =
+            Task::first(ledger.open(), Kind(0), Vec::new(), &[], WorkerId { bank, serial: 0 });
+        let job = task.job();
+        queues.push(parts, task);
+        job
+    };
+    let jobs = [(); 20].map(|()| add_job(parts));
+    let turns = |parts: &JobParts| Vec::from_iter(queues.common().by_owner(parts).flatten());
+    let before = turns(parts);
+    assert_eq!(before.len(), jobs.len());
+    for job in jobs {
+        let budget = &mut Budget::new(usize::MAX);
+        assert!(queues.take_best(parts, job, None, 1, |_| false, budget).is_empty());
+        assert_eq!(turns(parts), before);
+    }
 }

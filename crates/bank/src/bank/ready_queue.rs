@@ -199,12 +199,26 @@ impl ReadyQueue {
 
     /// Takes a task with this label, unless an earlier run of it may have left something behind.
     pub(super) fn take_untried(self, parts: &mut JobParts, label: &Label) -> Option<Task> {
-        let task = self.pop(parts, label.job, End::Of(level(label)))?;
-        if !task.is_untried() {
-            self.push(parts, task);
-            return None;
-        }
-        Some(task)
+        self.pop_if(parts, label.job, End::Of(level(label)), Task::is_untried)
+    }
+
+    /// Takes a job's task out of turn, if it `suits`. If not, the job keeps its place in the turns, which it would
+    /// lose if its only task were taken and then pushed.
+    pub(super) fn pop_if(
+        self,
+        parts: &mut JobParts,
+        job: JobId,
+        end: End,
+        suits: impl FnOnce(&Task) -> bool,
+    ) -> Option<Task> {
+        parts.change_queue(job, self, |tasks, members| {
+            let task = tasks.pop(end, members)?;
+            if suits(&task) {
+                return Some(task);
+            }
+            tasks.push(task, members);
+            None
+        })
     }
 
     fn roster(self, parts: &JobParts) -> Option<&Roster> {
