@@ -405,8 +405,8 @@ def test_a_run_whose_submission_raises_leaves_no_job(bare):
     code = """
         import work
         usual, before = client._submit, len(client.jobs())
-        def lose_the_answer(*args):
-            usual(*args)
+        def lose_the_answer(*args, **options):
+            usual(*args, **options)
             raise allback.Unreachable("lost")
         client._submit = lose_the_answer
         try: client.run(work.solve)
