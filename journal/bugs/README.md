@@ -145,6 +145,7 @@ Each says what happened, what found it, and what fixed it.
 - [A prover that asked on without reading hung its job](prover-asked-without-reading.md).
 - [A prover that was well within its memory was killed for it](prover-memory-counted-twice.md).
 - [A job was `done` with easy goals given up](leak-was-charged-to-easy-tasks.md).
+- [A Python `submit` kept its caller's tables](submit-kept-its-callers-frames.md).
 - [A job that was half resumed claimed lemmas that it lacked](half-resumed-job-claimed-lemmas.md).
 - [Three small ones in provers](small-ones-in-provers.md).
 - [`submit --program` gave up at a fence](submit-gave-up-at-a-fence.md).

@@ -185,7 +185,8 @@ def _stack(
 
     And whether a package has called the user's code, as a test runner does.
     """
-    frames = [frame for frame, _ in traceback.walk_stack(sys._getframe())][::-1]
+    # With its own frame the list would be a cycle, and keep the callers' tables until a collection.
+    frames = [frame for frame, _ in traceback.walk_stack(sys._getframe(1))][::-1]
     own = [str(it.f_globals.get("__name__")) in variables.parts.own for it in frames]
     own = [
         it and not is_installed(at.f_code.co_filename) for it, at in zip(own, frames, strict=True)

@@ -400,6 +400,22 @@ with allback.LocalCluster(1) as cluster:
     assert output("-c", code) == "0"
 
 
+def test_a_run_keeps_no_argument_until_a_collection(bare):
+    put({"work.py": "import allback\n@allback.task\ndef solve(cx, goal): pass"})
+    code = """
+        import gc, time, weakref, numpy, work
+        gc.disable()
+        goal = numpy.zeros(3)
+        kept = weakref.ref(goal)
+        client.run(work.solve, goal)
+        del goal
+        deadline = time.monotonic() + 5
+        while kept() is not None and time.monotonic() < deadline: time.sleep(0.01)
+        print(kept())
+    """
+    assert client(bare, code) == "None"
+
+
 def test_a_run_whose_submission_raises_leaves_no_job(bare):
     put({"work.py": task("pass")})
     code = """
