@@ -190,4 +190,4 @@ All the decisions follow by subject.
 
 They have [a list of their own](bugs/README.md).
 
-[Work that is in the history, but not in the code](unlanded-work.md) has a list of its own.
+[Work that is in the history, but not in the code](unlanded-work.md) has a list of its own, and a page on [what its port cost](cost-of-the-port.md).
