@@ -197,6 +197,7 @@ fn a_write_off_names_the_jobs_and_pins_that_it_loses_and_ends_their_tasks() {
     client.pin(&pin, &other).unwrap();
     drop(other);
     client.submit(&late, &Do::Count).unwrap();
+    await_a_witness(&client);
     signal(up.pids("bank")[1], libc::SIGSTOP);
 
     eventually("the bank is missed", || !client.bank_answers(BankId(1)).unwrap());
@@ -222,6 +223,7 @@ fn a_pin_whose_home_is_lost_between_its_reply_and_its_confirmation_is_made_anew(
     let up = Up::with_test_tasks(&turn, THREE_BANKS);
     let client = up.client();
     let (name, table) = (name_at(&client, 1, "pin"), client.put(pattern(10)).unwrap());
+    await_a_witness(&client);
     let banks = up.pids("bank");
     let pin = std::thread::scope(|scope| {
         signal(banks[0], libc::SIGSTOP);
@@ -247,6 +249,7 @@ fn a_job_that_its_home_confirmed_alone_is_not_called_unknown_after_a_write_off()
     let client = connect(&site.addresses.concat().join(","));
     let names = Vec::from_iter((0..20).map(|n| name_at(&client, 1, &format!("job {n}"))));
     let unused = name_at(&client, 2, "unused");
+    await_a_witness(&client);
     (0..3).for_each(|seat| site.stop(0, seat));
     for name in &names {
         client.submit_json(name, "unknown", "{}").unwrap();
@@ -352,6 +355,7 @@ fn a_bank_that_returns_while_its_write_off_is_paused_is_kept() {
     let site = Site::start(&turn, 3);
     let client = connect(&site.join());
     let job = client.submit_json(&name_at(&client, 1, "job"), "unknown", "{}").unwrap();
+    await_a_witness(&client);
     site.signal(1, libc::SIGSTOP);
     eventually("it may be written off", || client.bank_may_serve_for(BankId(1)).unwrap().is_zero());
     // It looks three times, and each look waits 2 s for that bank. This is amid the last.
@@ -421,6 +425,12 @@ impl allback::Task for At {
             At(_, _, rest) => rest.run(cx),
         }
     }
+}
+
+/// Until bank 2 has reached bank 1, only the end of its lease would allow a write-off of bank 1.
+fn await_a_witness(client: &Client) {
+    let wait = || client.bank_may_serve_for(BankId(1)).unwrap();
+    eventually("bank 2 has reached bank 1", || wait() <= allback::membership::SILENCE_OF_THE_LOST);
 }
 
 /// A name whose home is `bank`, once that has any.
