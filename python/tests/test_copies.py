@@ -98,6 +98,52 @@ def test_files_keep_their_times(bare):
     assert ask(bare, "[*map(os.path.getmtime, ['a.txt', 'b.txt'])]") == "[2000.0, 1000.0]"
 
 
+@pytest.mark.parametrize(
+    "write",
+    [
+        "os.system(f'cp -l axioms {own} && echo 2 >>{own}/axioms')",
+        "KEPT.append(subprocess.Popen([sys.executable, 'map.py'], stdin=-1, stdout=-1)); "
+        "KEPT[-1].stdout.readline()",
+    ],
+    ids=["hard link", "mapping"],
+)
+def test_no_later_task_reads_what_a_child_has_written_past_the_folder(bare, write):
+    work = f"""
+        import allback, os, subprocess, sys, tempfile
+        KEPT = []
+        @allback.task
+        def first(cx):
+            with tempfile.TemporaryDirectory(dir="/var/tmp") as own:
+                {write}
+            cx.spawn(read)
+        @allback.task
+        def read(cx): return open("axioms").read()
+    """
+    mapper = """
+        import mmap
+        file = open("axioms", "r+b")
+        memory = mmap.mmap(file.fileno(), 0)
+        memory[0] += 1
+        print(flush=True), input()
+    """
+    put({"work.py": work, "map.py": mapper, "axioms": "1"})
+    code = """
+        import work
+        try: print(client.run(work.first).results)
+        except allback.JobFailed as failure: print(failure)
+    """
+    assert "/axioms" in client(bare, code)
+
+
+def test_a_local_cluster_leaves_no_copy_behind():
+    put({"work.py": "import allback\n@allback.task\ndef idle(cx): pass"})
+    with allback.LocalCluster(2) as cluster:
+        client(cluster, "import work\nclient.run(work.idle)")
+        copies = [it for worker in pids(cluster.dir, "worker") for it in copies_of(worker)]
+        assert copies
+    assert not any(map(os.path.exists, copies))
+
+
 def test_submit_leaves_the_clients_log_alone(bare):
     script = """
         import logging, allback

@@ -5,13 +5,13 @@
 import os
 import sqlite3
 import subprocess
-import time
 from pathlib import Path
 
 import pytest
 from support import within
 from test_contract import ask
-from test_right_code import bare, client, put  # noqa: F401
+from test_right_code import bare, client, output, put  # noqa: F401
+from test_same_when_shipped import join_env
 
 import allback
 
@@ -144,25 +144,41 @@ def test_only_the_task_that_looks_is_blamed_whichever_worker_it_is_on(tmp_path):
         assert client(cluster, code, cwd="src") == "{False}"
 
 
-def test_a_walk_from_outside_costs_no_run(tmp_path, tmp_path_factory):
+def test_walks_from_outside_cost_runs_and_no_task_is_blamed(tmp_path, tmp_path_factory):
     programs = tmp_path_factory.mktemp("programs")
     code = f"""
         import os, time
         @allback.task
         def think(cx):
-            print("run", file=open("{tmp_path}/runs", "a"))
+            open("{tmp_path}/begun", "w")
             while not os.path.exists("{tmp_path}/end"): time.sleep(0.01)
+            os.remove("{tmp_path}/end")
         client.submit("job", think)
     """
     with allback.LocalCluster(1) as cluster:
         client(cluster, code, cwd="src", env={"ALLBACK_PROGRAM_DIR": str(programs)})
-        within(60, Path("runs").exists)
-        for walk in "du", "find", "du":
-            assert b"deep" in subprocess.check_output([walk, programs])
-            time.sleep(0.3)
-        Path("end").touch()
+        for walk in ["du", "find"] * 4 + [None]:
+            within(60, Path("begun").exists)
+            Path("begun").unlink()
+            assert not walk or b"deep" in subprocess.check_output([walk, programs])
+            Path("end").touch()
         cluster.job("job").wait(60)
-    assert Path("runs").read_text() == "run\n"
+
+
+def test_a_walker_that_has_stalled_hides_no_listing_by_a_task(bare):
+    prover = """
+        echo allback 2 first
+        while read -r _ n _; do
+            ls ../*/ >/dev/null # The walker's part.
+            ls .cache >/dev/null
+            echo "$n done"
+        done
+    """
+    put({"walked/run.sh": prover, "walked/.cache/a": ""})
+    words = f"-m allback submit walked{os.getpid()} first --program walked -- sh run.sh"
+    output(*words.split(), env=join_env(bare))
+    with pytest.raises(allback.JobFailed, match=r"listed \.cache, which has not travelled"):
+        bare.job(f"walked{os.getpid()}").wait(120)
 
 
 def test_submit_names_a_placeholder_that_compiled_code_has_read_in_an_import(bare, tmp_path):

@@ -147,7 +147,11 @@ pub struct Trial {
 impl Trial {
     /// Fails as a worker would, if anything has used a placeholder or changed the files.
     pub fn ensure_unmisled(&self) -> Result<(), Error> {
-        self.witness.iter().try_for_each(Witness::ensure_unmisled)
+        match self.witness.iter().try_for_each(Witness::ensure_unmisled) {
+            // If it was the import that listed the folder, it does so on the workers too.
+            Err(Error::Walked(_)) => Ok(()),
+            verdict => verdict,
+        }
     }
 }
 
@@ -310,19 +314,14 @@ mod tests {
     }
 
     #[test]
-    fn a_walk_from_outside_is_no_use_and_hides_none() {
+    fn every_listing_of_a_placeholder_is_a_use_and_one_from_above_is_put_down_to_a_walk() {
         let [start, _] = &starts();
-        for script in ["du ../..", "find ../..; du ..", "ls -R ../..", "ls ../porch"] {
-            assert!(verdict(start, script).is_ok(), "{script}");
+        assert!(verdict(start, "ls .. . data").is_ok());
+        for script in ["du ../..", "ls -RA ..", "ls ..; ls .git .git/a .git/b", "ls .git/a; du .."] {
+            let verdict = verdict(start, script);
+            assert!(matches!(verdict, Err(Error::Walked(_))), "{script}: {verdict:?}");
         }
-        for script in [
-            "du",
-            "du ..; ls .git/a",
-            "ls .git/a; du ..",
-            "ls ../porch .git",
-            "du; ls ..; ls ../porch",
-            "! grep -r 2 ..",
-        ] {
+        for script in ["du", "ls .git", "du; ls ..", "du ..; cat .git/a/b"] {
             let verdict = verdict(start, script);
             assert!(matches!(verdict, Err(Error::LeftBehind(_))), "{script}: {verdict:?}");
         }

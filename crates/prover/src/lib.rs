@@ -63,6 +63,7 @@ mod watch;
 mod watcher;
 mod wire;
 mod writers;
+mod writes;
 
 use std::ffi::OsString;
 use std::io;
@@ -259,6 +260,12 @@ pub enum Error {
          put it under a visible name in the folder of `--program`, or use an absolute path that the workers have"
     )]
     LeftBehind(String),
+    /// This placeholder was listed just after the folder above the job's files. The task runs again.
+    #[error(
+        "the run does not count, since something has walked into the job's copy from above and listed {0}, \
+         which has not travelled: keep `du` and `find` away from it, or submit with ALLBACK_PROGRAM_DIR set to another place"
+    )]
+    Walked(String),
     /// A task that is said to be shipped refers to no program.
     #[error("the task came without its program")]
     NoProgram,
@@ -327,6 +334,8 @@ pub enum Killer {
 
 /// A task that has been excused so often is charged for a kill by an [unknown](Killer::Unknown) sender.
 const DOUBTFUL_KILLS: u8 = 16;
+/// Likewise for a walk, which may be its own, or may come too often for it ever to finish.
+const DOUBTFUL_WALKS: u8 = 16;
 
 impl Error {
     /// For a Python that has ended before its first line. It greets before it runs any of the user's code.
@@ -344,6 +353,7 @@ impl Error {
     fn excuse(&self, cx: &mut Context) {
         let is_excused = match self {
             Error::Ended { killer: Killer::Unknown, .. } => cx.excused_runs() < DOUBTFUL_KILLS,
+            Error::Walked(_) => cx.excused_runs() < DOUBTFUL_WALKS,
             Error::Worker(allback::Error::Cancelled)
             | Error::Ended { killer: Killer::Outsider, .. }
             | Error::Crowded

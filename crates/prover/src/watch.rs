@@ -3,40 +3,37 @@
 //!
 //! A placeholder is a sparse file or a folder, whose use inotify reports. Nothing reports a search for a name that a
 //! folder lacks, so each has all of its names. The outermost are links to the [wire](crate::wire).
-//! See journal/one-watch-for-a-copy.md and journal/placeholders.md.
+//! See journal/one-watch-for-a-copy.md, journal/writes-and-walks.md and journal/placeholders.md.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant, SystemTime};
-use std::{fs, io, thread};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::fs::inotify::{Event, ReadFlags, WatchFlags};
 
 use crate::Error;
 use crate::outline::IGNORE;
-use crate::program::{File, Kind, Program};
-use crate::watcher::Watcher;
+use crate::program::{File, Kind, Program, is_folder};
+use crate::watcher::{Listener, Watcher};
 use crate::wire::{WIRES, Wire};
 use crate::writers::Allowed;
+use crate::writes::{self, Writes};
 
 /// A file or folder that is a placeholder has this in its mode, so that our own code can keep away from it.
 pub(crate) const SIGN: u32 = libc::S_ISVTX;
-/// An empty folder beside a copy's files. No task has a reason to list it, and every walk from outside does.
-const PORCH: &str = "porch";
-/// A walk that lists no folder for so long has ended.
-const WALKS_PAUSE: Duration = Duration::from_millis(500);
-const CHANGES: WatchFlags = WatchFlags::CREATE
-    .union(WatchFlags::DELETE)
-    .union(WatchFlags::MOVE)
-    .union(WatchFlags::MODIFY)
-    .union(WatchFlags::CLOSE_WRITE);
+/// For so long after the copy's own folder was listed, a listing is put down to a walk from outside, as by `du`.
+/// That only keeps tasks from being blamed. It is a use all the same, since one of them may have listed it too.
+const WALK_TAKES: Duration = Duration::from_secs(5);
+const CHANGES: WatchFlags =
+    WatchFlags::CREATE.union(WatchFlags::DELETE).union(WatchFlags::MOVE).union(WatchFlags::MODIFY);
 const UNKNOWN: &str = "a file or folder";
 
 /// One worker's watch. Each worker that shares the copy notices everything.
@@ -50,6 +47,8 @@ pub(crate) struct Watch {
     watches: Vec<i32>,
     links: Vec<PathBuf>,
     wire: Option<Wire>,
+    /// None in a worker's own copy.
+    writes: Option<Arc<Writes>>,
     allowed: Allowed,
     /// If this is on a worker's own copy: that on the common one, into which a table's paths lead.
     pub common: Option<Arc<Watch>>,
@@ -58,31 +57,17 @@ pub(crate) struct Watch {
 #[derive(Default)]
 struct Seen {
     uses: AtomicU64,
-    /// The placeholder that was used last, in words.
-    last: Mutex<String>,
+    /// The placeholder that was used last, in words, and whether that is put down to a walk from outside.
+    last: Mutex<(String, bool)>,
     /// What was changed first, in words.
     damage: OnceLock<String>,
     /// Whether a prover has added a file.
     has_grown: AtomicBool,
     /// Whether the damage is of a kind that a prover may do in its worker's own copy.
     is_overwritten: AtomicBool,
-    walk: Mutex<Walk>,
-    is_walking: AtomicBool,
+    /// When the copy's own folder was last listed.
+    entered_at: Mutex<Option<Instant>>,
 }
-
-/// The listings of placeholders that have yet to be judged. If they come to each folder once, and to the [`PORCH`]
-/// too, they were a walk from outside, as by `du`. Anything else is a use.
-#[derive(Default)]
-struct Walk {
-    folders: usize,
-    /// By the order in which they are watched, so the outermost first. The porch has no name.
-    listed: BTreeMap<usize, Option<String>>,
-    listed_at: Option<Instant>,
-}
-
-/// The size of a file as it was unpacked, and its time if that has travelled.
-#[derive(Clone, Copy)]
-struct Stamp(u64, Option<SystemTime>);
 
 /// Says whether a copy can have misled a process since some moment.
 #[derive(Clone)]
@@ -101,20 +86,30 @@ impl Watch {
         watcher: Arc<Watcher>,
         allowed: Allowed,
     ) -> io::Result<Watch> {
-        let (seen, watches, links, wire, common) = Default::default();
-        let mut watch =
-            Watch { top: top.into(), origin, seen, watcher, watches, links, wire, allowed, common };
+        let (seen, watches, links, wire, writes, common) = Default::default();
+        let mut watch = Watch {
+            top: top.into(),
+            origin,
+            seen,
+            watcher,
+            watches,
+            links,
+            wire,
+            writes,
+            allowed,
+            common,
+        };
         // Other workers' drafts come and go in it.
         watch.add(folder, WatchFlags::MOVE_SELF, |_, _| {})?;
-        // A walk from outside begins here, so no earlier listing is a part of it.
-        watch.on_listing(folder, |seen| seen.end_walk(&mut seen.walk.lock()))?;
+        watch.on_listing(folder, |seen| *seen.entered_at.lock() = Some(Instant::now()))?;
         watch.for_changes(program)?;
-        fs::create_dir_all(folder.join(PORCH))?;
-        watch.for_listings(&folder.join(PORCH), None)?;
+        if !matches!(watch.allowed, Allowed::Writing) {
+            watch.for_writes(program, folder)?;
+        }
         for (name, file) in &program.files {
             let (path, shown) = (top.join(name), watch.shown(name));
             // It may have been changed before this worker came to watch it.
-            if !is_as_unpacked(&path, Stamp::of(file)) {
+            if !is_as_unpacked(&path, file) {
                 watch.seen.note_damage(&shown);
                 break;
             }
@@ -125,11 +120,14 @@ impl Watch {
                 Kind::FileLeftBehind { .. } => {
                     watch.add(&path, WatchFlags::OPEN, move |seen, event| {
                         if event.events().contains(ReadFlags::OPEN) {
-                            seen.note_use(&shown);
+                            seen.note_use(&shown, false);
                         }
                     })?
                 }
-                Kind::FolderLeftBehind => watch.for_listings(&path, Some(shown))?,
+                Kind::FolderLeftBehind => watch.on_listing(&path, move |seen| {
+                    let entered_at = *seen.entered_at.lock();
+                    seen.note_use(&shown, entered_at.is_some_and(|it| it.elapsed() < WALK_TAKES))
+                })?,
                 _ => {}
             }
         }
@@ -163,19 +161,16 @@ impl Watch {
     /// When this returns, each use and each change that came before the call has been noted.
     fn catch_up(&self) {
         self.watcher.catch_up();
-        while self.seen.is_walking.load(SeqCst) && !self.is_spoilt() {
-            thread::sleep(Duration::from_millis(2));
-            self.watcher.catch_up();
-            let mut walk = self.seen.walk.lock();
-            if walk.listed_at.is_some_and(|it| it.elapsed() > WALKS_PAUSE) {
-                self.seen.end_walk(&mut walk);
-            }
+        if let Some(path) = self.writes.as_ref().and_then(|it| it.check(|| self.watcher.catch_up()))
+        {
+            // A file that is gone has not been overwritten, and its folder's event may be yet to come.
+            self.seen.note_change(&self.shown(path), self.may_grow() && path.exists());
         }
         let note_use = || {
             let about = |name: &PathBuf| self.top.join(name).symlink_metadata().ok();
             let used_at = |name| about(name).map(|it| ((it.atime(), it.atime_nsec()), name));
             let link = self.links.iter().filter_map(used_at).filter(|it| it.0.0 != 0).max();
-            self.seen.note_use(&link.map_or(UNKNOWN.into(), |it| self.shown(it.1)));
+            self.seen.note_use(&link.map_or(UNKNOWN.into(), |it| self.shown(it.1)), false);
         };
         if self.wire.as_ref().is_some_and(|wire| wire.catch_up(note_use).is_err()) {
             self.seen.note_damage(&format!("the job's link in {WIRES}"));
@@ -183,21 +178,20 @@ impl Watch {
     }
 
     fn for_changes(&mut self, program: &Program) -> io::Result<()> {
-        type Entries = HashMap<OsString, Option<Stamp>>;
         let folders = program.folders();
-        let mut entries = HashMap::<&Path, Entries>::new();
-        let files = program.files.iter().map(|(name, it)| (name.as_path(), Stamp::of(it)));
-        for (name, stamp) in folders.iter().map(|it| (*it, None)).chain(files) {
+        let mut entries = HashMap::<&Path, HashSet<OsString>>::new();
+        for name in folders.iter().copied().chain(program.files.keys().map(PathBuf::as_path)) {
             if let Some((folder, own)) = name.parent().zip(name.file_name()) {
-                entries.entry(folder).or_default().insert(own.into(), stamp);
+                entries.entry(folder).or_default().insert(own.into());
             }
         }
-        let may_grow = !matches!(self.allowed, Allowed::Nothing);
+        let may_grow = self.may_grow();
         let may_overwrite = matches!(self.allowed, Allowed::Writing);
         folders.into_iter().try_for_each(|folder| {
             let (path, shown) = (self.top.join(folder), self.origin.join(folder));
             let entries = entries.remove(folder).unwrap_or_default();
-            self.add(&path.clone(), CHANGES | WatchFlags::MOVE_SELF, move |seen, event| {
+            let of = CHANGES | WatchFlags::MOVE_SELF | WatchFlags::EXCL_UNLINK;
+            self.add(&path, of, move |seen, event| {
                 let is_change = event.events().bits() & CHANGES.bits() != 0;
                 let Some(name) = event.file_name().filter(|_| is_change) else { return };
                 let name = OsStr::from_bytes(name.to_bytes());
@@ -205,40 +199,48 @@ impl Watch {
                     !event.events().intersects(ReadFlags::DELETE | ReadFlags::MOVED_FROM);
                 match entries.get(name) {
                     Some(_) if is_write && may_overwrite => {}
-                    // SQLite opens for writing what it only reads. But a write to a mapping has no other event.
-                    Some(&stamp)
-                        if event.events().contains(ReadFlags::CLOSE_WRITE)
-                            && is_as_unpacked(&path.join(name), stamp) => {}
                     // Python's bytecode is no part of a program, and comes and goes by itself.
                     None if name == "__pycache__" => {}
                     None if may_grow => seen.has_grown.store(true, SeqCst),
-                    _ => {
-                        seen.is_overwritten.fetch_or(is_write && may_grow, SeqCst);
-                        seen.note_damage(&shown.join(name).display().to_string())
-                    }
+                    _ => seen
+                        .note_change(&shown.join(name).display().to_string(), is_write && may_grow),
                 }
             })
         })
     }
 
-    fn for_listings(&mut self, path: &Path, shown: Option<String>) -> io::Result<()> {
-        let mut walk = self.seen.walk.lock();
-        let number = walk.folders;
-        walk.folders += 1;
-        drop(walk);
-        self.on_listing(path, move |seen| seen.note_listing(number, &shown))
+    fn for_writes(&mut self, program: &Program, folder: &Path) -> io::Result<()> {
+        let files = program.files.iter().filter(|it| has_contents(it.0, it.1));
+        let writes = Arc::new(Writes::of(folder, files.map(|it| self.top.join(it.0))));
+        let own = writes.clone();
+        self.add(folder, WatchFlags::CREATE, move |_, event| {
+            if event.events().contains(ReadFlags::CREATE) {
+                event.file_name().into_iter().for_each(|it| own.note_entry(it));
+            }
+        })?;
+        for (file, path) in writes.paths().enumerate() {
+            let (own, seen) = (writes.clone(), self.seen.clone());
+            let (shown, may_grow) = (self.shown(path), self.may_grow());
+            // If this watch is lost, its folder's says why.
+            let listen = move |event: &Event| {
+                if own.note(file, event.events()) {
+                    seen.note_change(&shown, may_grow);
+                }
+            };
+            self.listen(path, writes::EVENTS, Box::new(listen))?;
+        }
+        self.writes = Some(writes);
+        Ok(())
+    }
+
+    fn may_grow(&self) -> bool {
+        !matches!(self.allowed, Allowed::Nothing)
     }
 
     fn on_listing(&mut self, path: &Path, note: impl Fn(&Seen) + Send + 'static) -> io::Result<()> {
-        let mut is_newly_open = false;
-        // One listing has several accesses, and a walk also opens folders just to climb back.
-        self.add(path, WatchFlags::OPEN | WatchFlags::ACCESS, move |seen, event| {
+        self.add(path, WatchFlags::ACCESS, move |seen, event| {
             // One with a name is about something in the folder, which may have travelled.
-            if event.file_name().is_some() {
-            } else if event.events().contains(ReadFlags::OPEN) {
-                is_newly_open = true;
-            } else if event.events().contains(ReadFlags::ACCESS) && is_newly_open {
-                is_newly_open = false;
+            if event.file_name().is_none() && event.events().contains(ReadFlags::ACCESS) {
                 note(seen);
             }
         })
@@ -258,7 +260,11 @@ impl Watch {
             }
             listen(&seen, event)
         };
-        match self.watcher.add(path, of, (self.owner(), Box::new(listen))) {
+        self.listen(path, of, Box::new(listen))
+    }
+
+    fn listen(&mut self, path: &Path, of: WatchFlags, listener: Listener) -> io::Result<()> {
+        match self.watcher.add(path, of, (self.owner(), listener)) {
             Ok(watch) => self.watches.push(watch),
             Err(error) if error.kind() == io::ErrorKind::NotFound => self.seen.note_damage(UNKNOWN),
             Err(error) => return Err(explain_limits(error)),
@@ -271,7 +277,7 @@ impl Watch {
     }
 
     fn shown(&self, name: &Path) -> String {
-        self.origin.join(name).display().to_string()
+        self.origin.join(name.strip_prefix(&self.top).unwrap_or(name)).display().to_string()
     }
 }
 
@@ -282,8 +288,8 @@ impl Drop for Watch {
 }
 
 impl Seen {
-    fn note_use(&self, name: &str) {
-        *self.last.lock() = name.into();
+    fn note_use(&self, name: &str, is_walk: bool) {
+        *self.last.lock() = (name.into(), is_walk);
         self.uses.fetch_add(1, SeqCst);
     }
 
@@ -291,44 +297,23 @@ impl Seen {
         self.damage.get_or_init(|| name.into());
     }
 
-    fn note_listing(&self, folder: usize, name: &Option<String>) {
-        let mut walk = self.walk.lock();
-        let has_paused = walk.listed_at.is_some_and(|it| it.elapsed() > WALKS_PAUSE);
-        if has_paused || walk.listed.contains_key(&folder) {
-            self.end_walk(&mut walk);
-        }
-        walk.listed.insert(folder, name.clone());
-        walk.listed_at = Some(Instant::now());
-        self.is_walking.store(true, SeqCst);
-        if walk.listed.len() == walk.folders {
-            walk.listed.clear();
-            self.end_walk(&mut walk);
-        }
-    }
-
-    fn end_walk(&self, walk: &mut Walk) {
-        if let Some(name) = std::mem::take(&mut walk.listed).into_values().flatten().next() {
-            self.note_use(&name);
-        }
-        walk.listed_at = None;
-        self.is_walking.store(false, SeqCst);
+    fn note_change(&self, name: &str, is_overwritten: bool) {
+        self.is_overwritten.fetch_or(is_overwritten, SeqCst);
+        self.note_damage(name);
     }
 }
 
-impl Stamp {
-    fn of(file: &File) -> Option<Stamp> {
-        let is_file = matches!(file.kind, Kind::Plain | Kind::Executable);
-        is_file.then_some(Stamp(file.bytes.len() as u64, file.modified))
-    }
+fn has_contents(name: &Path, file: &File) -> bool {
+    matches!(file.kind, Kind::Plain | Kind::Executable) && !is_folder(name)
 }
 
-fn is_as_unpacked(path: &Path, stamp: Option<Stamp>) -> bool {
-    path.symlink_metadata().is_ok_and(|about| match stamp {
+fn is_as_unpacked(path: &Path, file: &File) -> bool {
+    path.symlink_metadata().is_ok_and(|about| {
         // A disk may round a time down.
-        Some(Stamp(len, time)) if about.is_file() => {
-            about.len() == len && time.is_none_or(|it| about.modified().is_ok_and(|own| own <= it))
-        }
-        _ => true,
+        let has_its_time =
+            file.modified.is_none_or(|it| about.modified().is_ok_and(|own| own <= it));
+        let has_travelled = about.is_file() && matches!(file.kind, Kind::Plain | Kind::Executable);
+        !has_travelled || (about.len() == file.bytes.len() as u64 && has_its_time)
     })
 }
 
@@ -346,7 +331,10 @@ impl Witness {
         match seen.damage.get() {
             _ if self.watch.needs_own_copy() => Err(Error::Crowded),
             Some(name) => Err(Error::Damaged(name.clone())),
-            None if self.has_seen_a_use() => Err(Error::LeftBehind(seen.last.lock().clone())),
+            None if self.has_seen_a_use() => Err(match seen.last.lock().clone() {
+                (name, true) => Error::Walked(name),
+                (name, false) => Error::LeftBehind(name),
+            }),
             None => self.common.iter().try_for_each(|it| it.ensure_unmisled()),
         }
     }

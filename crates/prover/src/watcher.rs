@@ -44,8 +44,7 @@ impl Watcher {
 
     pub fn add(&self, path: &Path, of: WatchFlags, who: (Owner, Listener)) -> io::Result<i32> {
         let mut watched = self.watched.lock();
-        let flags = of | WatchFlags::MASK_ADD | WatchFlags::EXCL_UNLINK;
-        let watch = inotify::add_watch(&self.events, path, flags)?;
+        let watch = inotify::add_watch(&self.events, path, of | WatchFlags::MASK_ADD)?;
         watched.entry(watch).or_default().push(who);
         Ok(watch)
     }
