@@ -80,7 +80,7 @@ pub use self::pem::is_private_key;
 use self::process::Launch;
 pub use self::program::{Program, Shipped, Start};
 use self::python::starts::Starts;
-pub use self::scratch::FOLDER_PREFIX;
+pub use self::scratch::{FOLDER_PREFIX, remove_unused_copies};
 
 /// Is a worker whose task types are those of the prover that `command` starts.
 pub fn run(command: Vec<OsString>, options: WorkerOptions) -> Result<(), Error> {

@@ -10,6 +10,8 @@ use std::{io, process, thread};
 use parking_lot::Mutex;
 use rustix::fs::{StatVfsMountFlags, fstatvfs};
 
+use crate::wire::WIRES;
+
 /// How the name of a folder begins in which a worker has unpacked a program.
 pub const FOLDER_PREFIX: &str = "allback-program-";
 /// A folder that is younger than this may not be locked yet.
@@ -91,12 +93,7 @@ impl Scratch {
 
     /// Removes those in `place` whose workers are gone.
     pub fn remove_left_over(place: &Path) {
-        for entry in fs::read_dir(place).into_iter().flatten().flatten() {
-            let name = entry.file_name().to_string_lossy().into_owned();
-            if name.starts_with(FOLDER_PREFIX) {
-                _ = remove_if_left_over(&entry.path(), NEW_FOR);
-            }
-        }
+        remove_unused(place, NEW_FOR);
     }
 
     fn hold(held: Held) -> Scratch {
@@ -171,6 +168,20 @@ fn open_up(folder: &Path) -> io::Result<()> {
 fn open_folder(path: &Path) -> io::Result<File> {
     // Other users may put anything here, and to open a FIFO would wait for ever.
     File::options().read(true).custom_flags(libc::O_DIRECTORY | libc::O_NOFOLLOW).open(path)
+}
+
+/// Removes the copies of programs that no worker of this machine has. It is for whoever has killed its workers, and
+/// starts no more that would do so.
+pub fn remove_unused_copies() {
+    [crate::copy::place(), WIRES.into()].iter().for_each(|it| remove_unused(it, Duration::ZERO));
+}
+
+fn remove_unused(place: &Path, least_age: Duration) {
+    for entry in fs::read_dir(place).into_iter().flatten().flatten() {
+        if entry.file_name().to_string_lossy().starts_with(FOLDER_PREFIX) {
+            _ = remove_if_left_over(&entry.path(), least_age);
+        }
+    }
 }
 
 fn remove_if_left_over(path: &Path, least_age: Duration) -> io::Result<()> {

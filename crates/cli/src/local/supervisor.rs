@@ -22,7 +22,7 @@ use super::os::{self, Pid};
 use super::shield::Shield;
 use crate::exit::Exit;
 
-/// Owns the processes: dropping it kills them, and waits until they are gone.
+/// Owns the processes: dropping it kills them, waits until they are gone, and removes their programs.
 pub struct Supervisor {
     processes: Processes,
     thread: Option<JoinHandle<()>>,
@@ -71,6 +71,7 @@ impl Drop for Supervisor {
         self.processes.0.lock().restarting = Restarting::Stopped;
         self.thread.take().map(JoinHandle::join);
         self.processes.0.lock().groups.iter().for_each(|group| os::kill_group(group.id));
+        allback_prover::remove_unused_copies();
     }
 }
 
