@@ -159,6 +159,7 @@ All the decisions follow by subject.
 - [Two paths of a file](two-paths-of-a-file.md): the client's and the copy's are equal in a job.
 - [One path for a copy](one-path-for-a-copy.md): a shipped program lies in the same folder on every machine.
 - [One watch for a copy](one-watch-for-a-copy.md): any change voids a machine's runs, turns find the task to blame, and `du` is harmless.
+- [Provers that write](provers-that-write.md): a prover's folder is read-only too, since every way to allow a write gave wrong answers.
 - [A program's own bugs](a-programs-own-bugs.md): two wrong answers that became rules for users, and their controls.
 - [Placeholders](placeholders.md): the kernel tells whether a task has used a file that stayed behind.
 - [Why some looks at a placeholder stay silent](silent-looks.md): six stand-ins and seccomp.

@@ -21,7 +21,7 @@ Other users share `/var/tmp`. A worker uses or removes only a folder that is its
 | Rewriting prefixes of any length | A pickled `Path` does not have its prefix whole. |
 | A link with one name to each worker's copy | `resolve()` sees through it. |
 | A spare copy for a second user's workers | A path in a table would lead into a folder that they cannot list, and `glob` would find nothing. They leave the job to others. |
-| One path for provers too | A prover may write among its files, and two workers' provers would overwrite each other's. |
+| One path for provers too | A prover may write among its files, and two workers' provers would overwrite each other's. It came later, once [such writes were refused](provers-that-write.md). |
 
 ## What it costs
 

@@ -48,7 +48,7 @@ A walk begins when the copy's own folder is listed, so earlier listings are no p
 | A turn that lasts until its run ends | One long task holds up a machine, and a `flush` that waits for its own children never ends. |
 | **A turn of 2 s, which grows to twice a voided run's age when nobody was caught** | |
 
-**A prover may still write in its folder.** With one path, the provers of two workers with one slot each would overwrite each other's `query`.
+**A prover could at first still write in its folder.** [That has since been removed](provers-that-write.md). With one path, the provers of two workers with one slot each would overwrite each other's `query`.
 
 | option | outcome |
 |---|---|
@@ -70,7 +70,7 @@ A `deepcopy` took 2.0 times as long with a hook in Python, 1.7 times with a comp
 - Each try of a guilty task voids its machine's other runs, uncharged. With spare copies only the first did. A task's tries can span 10 minutes.
 - A job in which 13 tasks each open a placeholder until they are replaced took 93 s, in an unoptimised build on a busy machine. Their tries no longer overlap.
 - A listing of a placeholder is reported 0.5 s late.
-- A Python job fails if a child or compiled code tries to write beside the code and would have done without. A prover fails if it deletes a file that has travelled.
+- A Python job fails if a child or compiled code tries to write beside the code and would have done without.
 - Python's `open` with an `opener` and a relative path is refused a write even if the opener leads elsewhere.
 - Provers ignore `--cache-dir`.
 
@@ -89,4 +89,3 @@ A `deepcopy` took 2.0 times as long with a hook in Python, 1.7 times with a comp
 - **Links still need times of access in some tmpfs.** Following a link leaves no other trace. A disk keeps none while it is frozen for a snapshot, and a missed look is a wrong answer, so such a worker takes no task and says why.
 - A write to a mapping is noticed only when the file is unmapped, and a write through a hard link from outside the copy not at all. Without allback, either would change the user's original.
   A link changes only its file's count of links, so to see it takes a watch for each file, and a user may have as few as 8,192.
-- A worker's own copy has another path, which leads nowhere later if a prover has encoded it. An edit of that copy from outside passes for the prover's.

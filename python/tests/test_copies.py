@@ -163,13 +163,13 @@ PROVER = """
     echo allback 2 first count
     while read -r _ n type tables _ path; do
         if [ $type = first ]; then
-            echo "$PWD/problems" >path && echo "$n put file : path" && read -r _ table
+            echo "$PWD/problems" | base64 >$1/path && echo "$n put file : $1/path" && read -r _ table
             echo "$n spawn count : $PWD/problems"
             echo "$n spawn count tables=$table : 0"
         else
             touch $1/begun
             until [ -e $1/go ]; do sleep 0.05; done
-            [ $tables = 0 ] || { echo "$n map 0" && read -r _ _ _ file && path=$(cat $file); }
+            [ $tables = 0 ] || { echo "$n map 0" && read -r _ _ _ file && path=$(base64 -d $file); }
             echo "$n add problems $(ls $path | wc -l)"
         fi
         echo $n done
@@ -203,26 +203,41 @@ def submit_prover(cluster, *arguments):
     return cluster.job("job")
 
 
+SQUARES = """
+    echo allback 2 first square
+    while read -r _ n type _ _ x; do
+        if [ $type = first ]; then
+            for x in $(seq 12); do echo "$n spawn square : $x"; done
+        else
+            echo $x >query && sleep 0.2 && echo "$n add sum $(($(cat query) * x))"
+        fi
+        echo $n done
+    done
+"""
+
+
+@pytest.mark.parametrize(("workers", "slots"), [(3, 1), (1, 3)])
 @pytest.mark.parametrize("shipped", [{}, {"query": "0"}], ids=["new", "shipped"])
-def test_provers_of_two_workers_do_not_overwrite_each_others_files(shipped):
-    prover = """
-        echo allback 2 first square
-        while read -r _ n type _ _ x; do
-            if [ $type = first ]; then
-                for x in $(seq 12); do echo "$n spawn square : $x"; done
-            else
-                echo $x >query && sleep 0.2 && echo "$n add sum $(($(cat query) * x))"
-            fi
-            echo $n done
-        done
-    """
-    put({"run.sh": prover, **shipped})
-    with allback.LocalCluster(3) as cluster:
-        assert submit_prover(cluster).wait(120).counters["sum"] == 650
+def test_a_prover_that_writes_in_its_folder_fails_its_job(shipped, workers, slots):
+    put({"run.sh": SQUARES, **shipped})
+    with allback.LocalCluster(workers, slots=slots) as cluster:
+        job = submit_prover(cluster)
+        with pytest.raises(allback.JobFailed, match="query was written.*temporary folder"):
+            job.wait(120)
+
+
+def test_provers_that_write_in_temporary_folders_do_not_overwrite_each_others_files(
+    tmp_path_factory,
+):
+    put({"run.sh": 'cd "$(mktemp -d -p $1)"' + SQUARES, "query": "0"})
+    with allback.LocalCluster(3, slots=2) as cluster:
+        job = submit_prover(cluster, tmp_path_factory.mktemp("outside"))
+        assert job.wait(120).counters["sum"] == 650
 
 
 def test_a_prover_that_writes_goes_on_while_its_worker_is_paused(tmp_path_factory):
     prover = """
+        cd "$(mktemp -d -p $1)"
         echo allback 2 first
         while read -r _ n _; do
             echo 1 >query
@@ -237,18 +252,6 @@ def test_a_prover_that_writes_goes_on_while_its_worker_is_paused(tmp_path_factor
             assert submit_prover(cluster, outside).wait(60).counters["sum"] == 1
         finally:
             os.kill(int((outside / "paused").read_text()), signal.SIGCONT)
-
-
-@pytest.mark.parametrize("fault", [lose_the_machine, delete_problems])
-def test_a_path_in_a_table_outlasts_a_workers_own_copy(tmp_path_factory, fault):
-    put({"run.sh": PROVER, "problems/a.cnf": "", "path": "an earlier run's"})
-    outside = tmp_path_factory.mktemp("outside")
-    with allback.LocalCluster(1) as cluster:
-        job = submit_prover(cluster, outside)
-        within(60, lambda: (outside / "begun").exists() and job.status().tasks)
-        fault(*pids(cluster.dir, "worker"))
-        (outside / "go").touch()
-        assert job.wait(120).counters["problems"] == 2
 
 
 def test_a_path_in_any_form_leads_to_the_files_after_a_placeholder_was_used(tmp_path_factory):

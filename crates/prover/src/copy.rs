@@ -1,7 +1,8 @@
 //! A worker's **copy** of a program's files.
 //!
 //! Tasks make paths that lead into it, and pass those on in any form. So a program has one copy, with the same path on
-//! every machine, which the workers of a machine share. See journal/one-path-for-a-copy.md.
+//! every machine, which the workers of a machine share and nobody may change. See journal/one-path-for-a-copy.md and
+//! journal/provers-that-write.md.
 
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, OpenOptions};
@@ -19,7 +20,6 @@ use crate::scratch::{FOLDER_PREFIX, Scratch, remove_all};
 use crate::watch::{SIGN, Watch, Witness};
 use crate::watcher::Watcher;
 use crate::wire::link_to_wire;
-use crate::writers::Allowed;
 use crate::{Error, links};
 
 /// The folder in a copy that has the program's files.
@@ -40,8 +40,6 @@ impl Name {
     pub fn of(bytes: &[u8]) -> Name {
         Name([FOLDER_PREFIX, &blake3::hash(bytes).to_hex()[..DIGITS]].concat())
     }
-
-    pub const LEN: usize = FOLDER_PREFIX.len() + DIGITS;
 
     pub fn random() -> Name {
         // A forked client has its parent's random state.
@@ -80,58 +78,21 @@ pub(crate) struct Copy {
     pub watch: Arc<Watch>,
     /// It comes after the watch, since the files must no longer be watched as they are removed.
     pub folder: Scratch,
-    /// If this is a worker's own copy: the machine's.
-    common: Option<Box<Copy>>,
 }
 
 impl Copy {
-    /// Unpacks a program at `path`, unless another worker has done so, and watches it. A prover that `writes`, as this
-    /// worker or another has found, gets a copy of this worker's own beside that.
-    pub fn of(
-        program: &Program,
-        path: &Path,
-        watcher: Arc<Watcher>,
-        writes: bool,
-    ) -> io::Result<Copy> {
+    /// Unpacks a program at `path`, unless another worker has done so, and watches it.
+    pub fn of(program: &Program, path: &Path, watcher: Arc<Watcher>) -> io::Result<Copy> {
         let folder = Scratch::shared(path)?;
-        let allowed =
-            if program.is_python() { Allowed::Nothing } else { Allowed::in_common(path, writes)? };
-        let runs_there = !matches!(allowed, Allowed::Adding);
-        let common = Copy::watched(program, folder, watcher.clone(), allowed, None)?;
-        if runs_there {
-            return Ok(common);
-        }
-        let folder = Scratch::shared(&path.with_file_name(Name::random().as_ref()))?;
-        Copy::watched(program, folder, watcher, Allowed::Writing, Some(common.into()))
-    }
-
-    /// The one that has the same path on every machine.
-    pub fn common(&self) -> &Copy {
-        self.common.as_deref().unwrap_or(self)
-    }
-
-    /// If this is a worker's own copy: its name, and that of the common one.
-    pub fn alias(&self) -> Option<(Name, Name)> {
-        Name::at(self.folder.path()).zip(Name::at(self.common.as_ref()?.folder.path()))
-    }
-
-    fn watched(
-        program: &Program,
-        folder: Scratch,
-        watcher: Arc<Watcher>,
-        allowed: Allowed,
-        common: Option<Box<Copy>>,
-    ) -> io::Result<Copy> {
         let top = program.unpack(folder.path())?;
         // A Python client names each file by its whole path.
         let origin = if program.files.contains_key(Path::new(LAUNCH)) { "/" } else { "" }.as_ref();
-        let mut watch = Watch::of(program, (folder.path(), &top), origin, watcher, allowed)?;
-        watch.common = common.as_ref().map(|it| it.watch.clone());
+        let watch = Watch::of(program, (folder.path(), &top), origin, watcher)?;
         if !folder.is_in_place() {
             // The watch may be on the next copy of that name, whose workers do not know of this one.
             return Err(io::Error::other("it has just been removed"));
         }
-        Ok(Copy { top, watch: Arc::new(watch), folder, common })
+        Ok(Copy { top, watch: Arc::new(watch), folder })
     }
 }
 
@@ -163,9 +124,8 @@ impl Program {
         let _folder = new_in(place()).or_else(|_| new_in(std::env::temp_dir()))?;
         let top = self.unpack(_folder.path())?.canonicalize()?;
         // A client needs no watch, which only says earlier what the workers would say.
-        let watch = Watcher::start().and_then(|it| {
-            Watch::of(self, (_folder.path(), &top), "/".as_ref(), it, Allowed::Nothing)
-        });
+        let watch = Watcher::start()
+            .and_then(|it| Watch::of(self, (_folder.path(), &top), "/".as_ref(), it));
         let witness = watch.ok().map(|it| Witness::from_now_on(&Arc::new(it)));
         Ok(Trial { top, witness, _folder })
     }
@@ -249,17 +209,22 @@ mod tests {
     use super::*;
     use crate::Start;
 
-    const DELETIONS: [&str; 5] =
-        ["rm data/a", "rm -r data", "mv data ..", "mv ../files ../other", "rm -r ../../*"];
-    const OVERWRITES: [&str; 4] = [
+    const CHANGES: [&str; 11] = [
+        "rm data/a",
+        "rm -r data",
+        "mv data ..",
+        "mv ../files ../other",
+        "rm -r ../../*",
+        "echo >new && rm new",
+        "mkdir data/new",
         ": >data/a",
         "echo 2 >data/a",
         "sed -i s/1/2/ data/a",
         "python3 -c 'import mmap; f = open(\"data/a\", \"r+\"); mmap.mmap(f.fileno(), 0)[0] = 7'",
     ];
 
-    fn copy_in(place: &Path, program: &Program, writes: bool) -> Copy {
-        Copy::of(program, &place.join(Name::of(b"")), Watcher::start().unwrap(), writes).unwrap()
+    fn copy_in(place: &Path, program: &Program) -> Copy {
+        Copy::of(program, &place.join(Name::of(b"")), Watcher::start().unwrap()).unwrap()
     }
 
     fn program(start: &Start) -> Program {
@@ -282,7 +247,7 @@ mod tests {
 
     fn verdict(start: &Start, script: &str) -> Result<(), Error> {
         let place = tempfile::tempdir().unwrap();
-        let copy = copy_in(place.path(), &program(start), false);
+        let copy = copy_in(place.path(), &program(start));
         let witness = Witness::from_now_on(&copy.watch);
         sh(script, &copy.top);
         witness.ensure_unmisled()
@@ -293,23 +258,14 @@ mod tests {
     }
 
     #[test]
-    fn any_change_to_what_has_travelled_is_damage() {
+    fn any_change_is_damage() {
         for start in &starts() {
-            let is_python = matches!(start, Start::Python(_));
-            for script in DELETIONS {
+            for script in CHANGES {
                 assert!(matches!(verdict(start, script), Err(Error::Damaged(_))), "{script}");
-            }
-            for script in OVERWRITES {
-                match verdict(start, script) {
-                    Err(Error::Damaged(_)) if is_python => {}
-                    Err(Error::Crowded) if !is_python => {}
-                    other => panic!("{script}: {other:?}"),
-                }
             }
             for script in [": <>data/a", "mkdir __pycache__", "cp -r data .. && echo >>../data/a"] {
                 assert!(verdict(start, script).is_ok(), "{script}");
             }
-            assert_eq!(verdict(start, "echo >new && rm new").is_err(), is_python);
         }
     }
 
@@ -331,44 +287,17 @@ mod tests {
     #[test]
     fn a_worker_that_comes_late_sees_damage_but_no_draft() {
         let (place, program) = (tempfile::tempdir().unwrap(), program(&starts()[0]));
-        let first = copy_in(place.path(), &program, false);
+        let first = copy_in(place.path(), &program);
         let draft = first.folder.path().join(Name::random());
         program.write_files(first.folder.path(), &draft).and_then(|()| remove_all(&draft)).unwrap();
         assert!(Witness::from_now_on(&first.watch).ensure_unmisled().is_ok());
-        sh(": >data/a", &first.top);
-        assert!(copy_in(place.path(), &program, false).watch.is_spoilt());
-    }
-
-    #[test]
-    fn two_workers_never_write_in_one_copy() {
-        let (place, program) = (tempfile::tempdir().unwrap(), program(&starts()[1]));
-        let write = |copy: &Copy| {
-            sh("echo >query", &copy.top);
-            Witness::from_now_on(&copy.watch).ensure_unmisled()
-        };
-        let both = [(); 2].map(|()| copy_in(place.path(), &program, false));
-        assert!(both.iter().all(|it| matches!(write(it), Err(Error::Crowded))));
-        drop(both);
-        let alone = copy_in(place.path(), &program, false);
-        assert!(write(&alone).is_ok());
-        let others = [false, true].map(|it| copy_in(place.path(), &program, it));
-        assert!(others.iter().all(|it| !it.top.join("query").exists() && write(it).is_ok()));
-        assert!(write(&alone).is_ok());
-    }
-
-    #[test]
-    fn a_prover_overwrites_only_in_its_workers_own_copy_and_deletes_in_none() {
-        let in_own = |script| {
-            let place = tempfile::tempdir().unwrap();
-            let copy = copy_in(place.path(), &program(&starts()[1]), true);
-            let witness = Witness::from_now_on(&copy.watch);
-            sh(script, &copy.top);
-            witness.ensure_unmisled()
-        };
-        assert!(OVERWRITES.into_iter().all(|it| in_own(it).is_ok()));
-        assert!(DELETIONS.into_iter().all(|it| matches!(in_own(it), Err(Error::Damaged(_)))));
-        let in_common = "for it in ../../*/taken; do rm ${it%taken}files/data/a; done";
-        assert!(matches!(in_own(in_common), Err(Error::Damaged(_))));
-        assert!(matches!(in_own("ls .git"), Err(Error::LeftBehind(_))));
+        sh("mkdir data/__pycache__", &first.top);
+        assert!(!copy_in(place.path(), &program).watch.is_spoilt());
+        drop(first);
+        for script in [": >data/a", ": >new", "mkdir data/new", "sleep 0.1; : >.git/a/new"] {
+            let first = copy_in(place.path(), &program);
+            sh(script, &first.top);
+            assert!(copy_in(place.path(), &program).watch.is_spoilt(), "{script}");
+        }
     }
 }

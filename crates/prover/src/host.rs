@@ -7,7 +7,6 @@ use std::collections::{BTreeSet, HashMap};
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -30,8 +29,6 @@ use crate::{Error, run, saved};
 /// An idle prover may keep tables, and those must be freed within 30 s of their job's end.
 const UNUSED_FOR: Duration = Duration::from_secs(15);
 const TIDY_EVERY: Duration = Duration::from_secs(2);
-/// A prover's task that has been excused so often may write. Each try may go to a worker that has yet to find that out.
-const MAY_WRITE_AFTER: u8 = 3;
 
 pub(crate) struct Host {
     /// It is started for the first program.
@@ -55,8 +52,6 @@ pub(crate) struct Host {
 struct InUse {
     /// The lock is held while the program is unpacked, so that its other tasks wait for that.
     unpacked: Mutex<Option<Arc<Unpacked>>>,
-    /// Whether its prover needs a copy of this worker's own.
-    writes: AtomicBool,
     turns: Turns,
 }
 
@@ -134,21 +129,20 @@ impl Host {
         let respelt = all().filter(|_| copies.first().unwrap_or(&own).has_clients_keys);
         let prefixes = respelt.filter_map(|it| it.prefix.clone()).collect();
         let first_launch = copies.first().and_then(|it| it.python.clone());
-        let alias = own.copy.alias();
-        let programs = Lineage { tables: programs, names, prefixes, first_launch, alias };
+        let programs = Lineage { tables: programs, names, prefixes, first_launch };
         let result = self.run_in(&own, task, &programs, cx);
         // The process has answered for its own copy. But a run that was misled may also fail in any way.
         let unasked = &witnesses[..witnesses.len() - usize::from(result.is_ok())];
         let Err(cause) = unasked.iter().try_for_each(Witness::ensure_unmisled) else {
             if result.is_err() && own.has_lost_its_disk() {
                 cx.excuse();
-                own.copy.common().folder.discard();
+                own.copy.folder.discard();
                 in_use.unpacked.lock().take_if(|it| Arc::ptr_eq(it, &own));
             }
             return result;
         };
         if let Error::LeftBehind(name) | Error::Damaged(name) = &cause
-            && !in_use.turns.is_to_blame(turn, own.copy.common().folder.path(), cx)
+            && !in_use.turns.is_to_blame(turn, own.copy.folder.path(), cx)
         {
             cx.excuse();
             return Err(Error::Voided(name.clone()));
@@ -240,8 +234,7 @@ impl Host {
             return Ok(program.clone());
         }
         let (program, folder) = saved::decode(&bytes)?;
-        let writes = in_use.writes.load(Ordering::SeqCst) || cx.excused_runs() >= MAY_WRITE_AFTER;
-        let made = self.unpack(program, &folder, writes);
+        let made = self.unpack(program, &folder);
         let made = made.map_err(|cause| Error::Unpack { folder, cause });
         Ok(unpacked.insert(Arc::new(made.inspect_err(|_| cx.excuse())?)).clone())
     }
@@ -252,9 +245,9 @@ impl Host {
         Ok(watcher.insert(started.map_err(watch::explain_limits)?).clone())
     }
 
-    fn unpack(&self, program: Program, path: &Path, writes: bool) -> io::Result<Unpacked> {
+    fn unpack(&self, program: Program, path: &Path) -> io::Result<Unpacked> {
         self.places.lock().extend(path.parent().map(PathBuf::from));
-        let copy = Copy::of(&program, path, self.watcher()?, writes)?;
+        let copy = Copy::of(&program, path, self.watcher()?)?;
         let folders = program.folders().into_iter().filter(|it| program.has(it));
         let folders = folders.map(PathBuf::from).collect();
         let mut command: Vec<OsString> = Vec::new();
@@ -324,22 +317,14 @@ impl Host {
 
 impl InUse {
     fn forget_if_spoilt(&self) {
-        let Some(spoilt) = self.unpacked.lock().take_if(|it| it.copy.watch.is_spoilt()) else {
-            return;
-        };
-        let Copy { watch, folder, .. } = spoilt.copy.common();
-        let writes = watch.needs_own_copy() || spoilt.copy.alias().is_some();
-        self.writes.fetch_or(writes, Ordering::SeqCst);
-        // A crowded copy keeps its name until each worker has ended its provers, or those would write in the next copy.
-        if watch.is_damaged() {
-            folder.discard();
-        }
+        let spoilt = self.unpacked.lock().take_if(|it| it.copy.watch.is_spoilt());
+        spoilt.inspect(|it| it.copy.folder.discard());
     }
 }
 
 impl Unpacked {
     fn name(&self) -> Option<Name> {
-        Name::at(self.copy.common().folder.path())
+        Name::at(self.copy.folder.path())
     }
 
     /// Fits a task to this program that the job's `earlier` one has spawned.
@@ -392,7 +377,7 @@ impl Unpacked {
 fn a_shortage_is_no_fault_of_a_program() {
     let host = Host::start(None, &WorkerOptions::new(allback::ClientOptions::new([""]))).unwrap();
     let program = Program::new(Start::Command(vec!["./prover".into()]));
-    let program = host.unpack(program, &copy::place().join(Name::random()), false).unwrap();
+    let program = host.unpack(program, &copy::place().join(Name::random())).unwrap();
     let is_blamed = |number| program.is_to_blame_for(&io::Error::from_raw_os_error(number));
     assert_eq!([libc::EAGAIN, libc::ENOMEM, libc::EMFILE].map(is_blamed), [false; 3]);
     assert_eq!([libc::ENOEXEC, libc::ENOENT].map(is_blamed), [true; 2]);

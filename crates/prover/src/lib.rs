@@ -21,7 +21,6 @@
 //!  watcher    inotify, for that
 //!  wire       the same for a path through a link
 //!  turns      finding out which task has done so
-//!  writers    who may write in which copy
 //!  installed  the provers that a worker was started with
 //!  run        one task's conversation, turned into calls on its `Context`
 //!  message    what a prover can say
@@ -62,7 +61,6 @@ mod turns;
 mod watch;
 mod watcher;
 mod wire;
-mod writers;
 mod writes;
 
 use std::ffi::OsString;
@@ -283,11 +281,6 @@ pub enum Error {
         "the run does not count, since something on its machine has opened or changed {0} in the job's copy"
     )]
     Voided(String),
-    /// Several workers of a machine cannot share a copy that a prover writes in. The task runs again.
-    #[error(
-        "the run does not count: the prover writes in its folder, so each worker now gets its own copy of that"
-    )]
-    Crowded,
     /// The worker's disk is full or failing. The task runs again.
     #[error("cannot write the prover's files in {}: {cause}", folder.display())]
     Unpack {
@@ -356,7 +349,6 @@ impl Error {
             Error::Walked(_) => cx.excused_runs() < DOUBTFUL_WALKS,
             Error::Worker(allback::Error::Cancelled)
             | Error::Ended { killer: Killer::Outsider, .. }
-            | Error::Crowded
             | Error::Unfit(_) => true,
             _ => false,
         };

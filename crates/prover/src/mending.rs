@@ -92,8 +92,6 @@ pub(crate) struct Lineage {
     pub prefixes: Vec<Arc<[u8]>>,
     /// How Python was started for the first, unless the task is still in that. The job keeps those hashes of texts.
     pub first_launch: Option<String>,
-    /// If the task runs in its worker's own copy: the name of that, and of the common one.
-    pub alias: Option<(Name, Name)>,
 }
 
 impl Lineage {

@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::fs::{self, Permissions};
-use std::io::Read;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -13,11 +12,9 @@ use allback::{Context, DynamicTask, Mapped, Prioritized, TableBytes, TableRef};
 use ciborium::Value;
 use tempfile::TempDir;
 
-use crate::copy::Name;
 use crate::mending::Lineage;
 use crate::message::{self, Child, Given, Message};
 use crate::output::{Body, Output};
-use crate::own_folder::Renaming;
 use crate::process::{Process, breach};
 use crate::python::starts::Starts;
 use crate::stand_in::StandIn;
@@ -128,7 +125,7 @@ struct Conversation<'a> {
     copies: Option<TempDir>,
 }
 
-impl<'a> Conversation<'a> {
+impl Conversation<'_> {
     /// Until the end of the innermost of `nesting` open scopes, or else of the task.
     fn obey(&mut self, cx: &mut Context, nesting: u32) -> Result<(), Error> {
         loop {
@@ -193,13 +190,13 @@ impl<'a> Conversation<'a> {
                 }
                 Message::Put(len, inner) => {
                     cx.check_table_len(len)?;
-                    let mut writer = Renaming::new(self.alias(), cx.writer());
+                    let mut writer = cx.writer();
                     self.process.hear_bytes(len, &mut writer, &|| cx.is_cancelled())?;
-                    self.put(cx, writer.finish().into(), &self.choose(&line, &inner)?)?;
+                    self.put(cx, writer.into(), &self.choose(&line, &inner)?)?;
                 }
                 Message::PutFile(path, inner) => {
                     let path = &own_folder::put_in(&self.process.folder, path);
-                    match self.bytes_of(cx, &self.process.folder.join(OsStr::from_bytes(path))) {
+                    match TableBytes::file(self.process.folder.join(OsStr::from_bytes(path))) {
                         Ok(bytes) => self.put(cx, bytes, &self.choose(&line, &inner)?)?,
                         Err(cause) => return refuse(&format!("that file cannot be read: {cause}")),
                     }
@@ -293,20 +290,6 @@ impl<'a> Conversation<'a> {
         };
         let path = copies.path().join(index.to_string());
         StandIn::write(&path, bytes).map(|it| (path, Some(it)))
-    }
-
-    fn alias(&self) -> Option<&'a (Name, Name)> {
-        self.program?.alias.as_ref()
-    }
-
-    fn bytes_of(&self, cx: &Context, file: &Path) -> io::Result<TableBytes> {
-        let bytes = TableBytes::file(file)?;
-        if self.alias().is_none() || cx.check_table_len(bytes.len()).is_err() {
-            return Ok(bytes);
-        }
-        let mut writer = Renaming::new(self.alias(), cx.writer());
-        io::copy(&mut fs::File::open(file)?.take(bytes.len()), &mut writer)?;
-        Ok(writer.finish().into())
     }
 
     fn put(

@@ -7,14 +7,14 @@
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
-use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use parking_lot::Mutex;
 use rustix::fs::inotify::{Event, ReadFlags, WatchFlags};
@@ -24,7 +24,6 @@ use crate::outline::IGNORE;
 use crate::program::{File, Kind, Program, is_folder};
 use crate::watcher::{Listener, Watcher};
 use crate::wire::{WIRES, Wire};
-use crate::writers::Allowed;
 use crate::writes::{self, Writes};
 
 /// A file or folder that is a placeholder has this in its mode, so that our own code can keep away from it.
@@ -34,6 +33,8 @@ pub(crate) const SIGN: u32 = libc::S_ISVTX;
 const WALK_TAKES: Duration = Duration::from_secs(5);
 const CHANGES: WatchFlags =
     WatchFlags::CREATE.union(WatchFlags::DELETE).union(WatchFlags::MOVE).union(WatchFlags::MODIFY);
+/// Python's bytecode is no part of a program, and comes and goes by itself.
+const BYTECODE: &str = "__pycache__";
 const UNKNOWN: &str = "a file or folder";
 
 /// One worker's watch. Each worker that shares the copy notices everything.
@@ -47,11 +48,7 @@ pub(crate) struct Watch {
     watches: Vec<i32>,
     links: Vec<PathBuf>,
     wire: Option<Wire>,
-    /// None in a worker's own copy.
     writes: Option<Arc<Writes>>,
-    allowed: Allowed,
-    /// If this is on a worker's own copy: that on the common one, into which a table's paths lead.
-    pub common: Option<Arc<Watch>>,
 }
 
 #[derive(Default)]
@@ -61,10 +58,6 @@ struct Seen {
     last: Mutex<(String, bool)>,
     /// What was changed first, in words.
     damage: OnceLock<String>,
-    /// Whether a prover has added a file.
-    has_grown: AtomicBool,
-    /// Whether the damage is of a kind that a prover may do in its worker's own copy.
-    is_overwritten: AtomicBool,
     /// When the copy's own folder was last listed.
     entered_at: Mutex<Option<Instant>>,
 }
@@ -74,7 +67,6 @@ struct Seen {
 pub(crate) struct Witness {
     watch: Arc<Watch>,
     uses_before: u64,
-    common: Option<Box<Witness>>,
 }
 
 impl Watch {
@@ -84,28 +76,16 @@ impl Watch {
         (folder, top): (&Path, &Path),
         origin: &'static Path,
         watcher: Arc<Watcher>,
-        allowed: Allowed,
     ) -> io::Result<Watch> {
-        let (seen, watches, links, wire, writes, common) = Default::default();
-        let mut watch = Watch {
-            top: top.into(),
-            origin,
-            seen,
-            watcher,
-            watches,
-            links,
-            wire,
-            writes,
-            allowed,
-            common,
-        };
+        let (seen, watches, links, wire, writes) = Default::default();
+        let mut watch =
+            Watch { top: top.into(), origin, seen, watcher, watches, links, wire, writes };
         // Other workers' drafts come and go in it.
         watch.add(folder, WatchFlags::MOVE_SELF, |_, _| {})?;
         watch.on_listing(folder, |seen| *seen.entered_at.lock() = Some(Instant::now()))?;
         watch.for_changes(program)?;
-        if !matches!(watch.allowed, Allowed::Writing) {
-            watch.for_writes(program, folder)?;
-        }
+        watch.for_writes(program, folder)?;
+        watch.for_earlier_additions(program);
         for (name, file) in &program.files {
             let (path, shown) = (top.join(name), watch.shown(name));
             // It may have been changed before this worker came to watch it.
@@ -140,22 +120,7 @@ impl Watch {
 
     /// Whether no run in this copy can count any more.
     pub fn is_spoilt(&self) -> bool {
-        self.is_damaged() || self.is_crowded() || self.common.iter().any(|it| it.is_spoilt())
-    }
-
-    pub fn is_damaged(&self) -> bool {
         self.seen.damage.get().is_some()
-    }
-
-    /// Whether a prover has added a file, and another worker has had the copy too.
-    fn is_crowded(&self) -> bool {
-        self.seen.has_grown.load(SeqCst)
-            && matches!(&self.allowed, Allowed::AddingAlone(writers) if !writers.claim())
-    }
-
-    /// Whether it is spoilt by what would do no harm in a worker's own copy.
-    pub fn needs_own_copy(&self) -> bool {
-        self.is_crowded() || self.seen.is_overwritten.load(SeqCst)
     }
 
     /// When this returns, each use and each change that came before the call has been noted.
@@ -163,8 +128,7 @@ impl Watch {
         self.watcher.catch_up();
         if let Some(path) = self.writes.as_ref().and_then(|it| it.check(|| self.watcher.catch_up()))
         {
-            // A file that is gone has not been overwritten, and its folder's event may be yet to come.
-            self.seen.note_change(&self.shown(path), self.may_grow() && path.exists());
+            self.seen.note_damage(&self.shown(path));
         }
         let note_use = || {
             let about = |name: &PathBuf| self.top.join(name).symlink_metadata().ok();
@@ -185,8 +149,6 @@ impl Watch {
                 entries.entry(folder).or_default().insert(own.into());
             }
         }
-        let may_grow = self.may_grow();
-        let may_overwrite = matches!(self.allowed, Allowed::Writing);
         folders.into_iter().try_for_each(|folder| {
             let (path, shown) = (self.top.join(folder), self.origin.join(folder));
             let entries = entries.remove(folder).unwrap_or_default();
@@ -195,15 +157,8 @@ impl Watch {
                 let is_change = event.events().bits() & CHANGES.bits() != 0;
                 let Some(name) = event.file_name().filter(|_| is_change) else { return };
                 let name = OsStr::from_bytes(name.to_bytes());
-                let is_write =
-                    !event.events().intersects(ReadFlags::DELETE | ReadFlags::MOVED_FROM);
-                match entries.get(name) {
-                    Some(_) if is_write && may_overwrite => {}
-                    // Python's bytecode is no part of a program, and comes and goes by itself.
-                    None if name == "__pycache__" => {}
-                    None if may_grow => seen.has_grown.store(true, SeqCst),
-                    _ => seen
-                        .note_change(&shown.join(name).display().to_string(), is_write && may_grow),
+                if name != BYTECODE || entries.contains(name) {
+                    seen.note_damage(&shown.join(name).display().to_string());
                 }
             })
         })
@@ -220,11 +175,11 @@ impl Watch {
         })?;
         for (file, path) in writes.paths().enumerate() {
             let (own, seen) = (writes.clone(), self.seen.clone());
-            let (shown, may_grow) = (self.shown(path), self.may_grow());
+            let shown = self.shown(path);
             // If this watch is lost, its folder's says why.
             let listen = move |event: &Event| {
                 if own.note(file, event.events()) {
-                    seen.note_change(&shown, may_grow);
+                    seen.note_damage(&shown);
                 }
             };
             self.listen(path, writes::EVENTS, Box::new(listen))?;
@@ -233,8 +188,27 @@ impl Watch {
         Ok(())
     }
 
-    fn may_grow(&self) -> bool {
-        !matches!(self.allowed, Allowed::Nothing)
+    /// Another worker's run may have left half a file there, and that worker may have yet to notice.
+    fn for_earlier_additions(&self, program: &Program) {
+        let folders = program.folders();
+        let is_new = |name: &PathBuf| {
+            let is_known = program.files.contains_key(name) || folders.contains(name.as_path());
+            !is_known && !name.ends_with(BYTECODE)
+        };
+        let addition = |folder: &&Path| match program.files.get(*folder) {
+            // To list it would be a use.
+            Some(File { kind: Kind::FolderLeftBehind, modified, .. }) => {
+                let own = self.top.join(folder).metadata().ok()?.modified().ok()?;
+                (own > (*modified)?).then(|| folder.into())
+            }
+            _ => {
+                let entries = fs::read_dir(self.top.join(folder)).ok()?.flatten();
+                entries.map(|it| folder.join(it.file_name())).find(is_new)
+            }
+        };
+        if let Some(name) = folders.iter().find_map(addition) {
+            self.seen.note_damage(&self.shown(&name));
+        }
     }
 
     fn on_listing(&mut self, path: &Path, note: impl Fn(&Seen) + Send + 'static) -> io::Result<()> {
@@ -296,11 +270,6 @@ impl Seen {
     fn note_damage(&self, name: &str) {
         self.damage.get_or_init(|| name.into());
     }
-
-    fn note_change(&self, name: &str, is_overwritten: bool) {
-        self.is_overwritten.fetch_or(is_overwritten, SeqCst);
-        self.note_damage(name);
-    }
 }
 
 fn has_contents(name: &Path, file: &File) -> bool {
@@ -320,8 +289,7 @@ fn is_as_unpacked(path: &Path, file: &File) -> bool {
 impl Witness {
     pub fn from_now_on(watch: &Arc<Watch>) -> Witness {
         watch.catch_up();
-        let common = watch.common.as_ref().map(|it| Box::new(Witness::from_now_on(it)));
-        Witness { watch: watch.clone(), uses_before: watch.seen.uses.load(SeqCst), common }
+        Witness { watch: watch.clone(), uses_before: watch.seen.uses.load(SeqCst) }
     }
 
     /// Fails if there has been a use or a change. From then on it always does, since a process may remember what it saw.
@@ -329,21 +297,18 @@ impl Witness {
         self.watch.catch_up();
         let seen = &self.watch.seen;
         match seen.damage.get() {
-            _ if self.watch.needs_own_copy() => Err(Error::Crowded),
             Some(name) => Err(Error::Damaged(name.clone())),
             None if self.has_seen_a_use() => Err(match seen.last.lock().clone() {
                 (name, true) => Error::Walked(name),
                 (name, false) => Error::LeftBehind(name),
             }),
-            None => self.common.iter().try_for_each(|it| it.ensure_unmisled()),
+            None => Ok(()),
         }
     }
 
     /// Whether [`Witness::ensure_unmisled`] is known to fail.
     pub fn has_objection(&self) -> bool {
-        self.has_seen_a_use()
-            || self.watch.is_spoilt()
-            || self.common.iter().any(|it| it.has_objection())
+        self.has_seen_a_use() || self.watch.is_spoilt()
     }
 
     fn has_seen_a_use(&self) -> bool {

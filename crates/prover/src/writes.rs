@@ -152,7 +152,6 @@ mod tests {
     use crate::program::Program;
     use crate::watch::{Watch, Witness};
     use crate::watcher::Watcher;
-    use crate::writers::Allowed;
     use crate::{Error, Start};
 
     /// A disk, and tmpfs.
@@ -166,7 +165,7 @@ mod tests {
         let top = program.unpack(folder.path()).unwrap();
         let watches = [(); 2].map(|()| {
             let (paths, watcher) = ((folder.path(), &*top), Watcher::start().unwrap());
-            Arc::new(Watch::of(&program, paths, "".as_ref(), watcher, Allowed::Nothing).unwrap())
+            Arc::new(Watch::of(&program, paths, "".as_ref(), watcher).unwrap())
         });
         // Times are coarse.
         thread::sleep(LEASE_AFTER);
