@@ -7,13 +7,17 @@ use std::io::Read;
 
 use anyhow::{Context, Result, ensure};
 use flussab_cnf::cnf::{Config, Parser};
+use liblzma::read::XzDecoder;
+use liblzma::stream::{CONCATENATED, Stream};
 
 use crate::formula::{Formula, Literal};
 
-/// The file may be compressed with gzip or xz.
+/// How a file of xz begins, and one of lzma.
+const XZ_STARTS: [&[u8]; 2] = [b"\xfd7zXZ", b"\x5d\0\0"];
+
+/// The file may be compressed with gzip, bzip2, xz, lzma or zstd.
 pub fn read(file: impl Read) -> Result<Formula> {
-    let mut bytes = Vec::new();
-    niffler::get_reader(Box::new(file))?.0.read_to_end(&mut bytes)?;
+    let bytes = unpack(file)?;
     let text = one_clause_a_line(&encoding_rs::UTF_8.decode(&bytes).0);
     drop(bytes);
 
@@ -30,6 +34,20 @@ pub fn read(file: impl Read) -> Result<Formula> {
     // The parser takes a count of 0 to mean any number.
     ensure!(clauses == header.clause_count, "{promise}, but it has {clauses} clauses");
     Ok(formula)
+}
+
+fn unpack(mut file: impl Read) -> Result<Vec<u8>> {
+    let (mut packed, mut bytes) = (Vec::new(), Vec::new());
+    file.read_to_end(&mut packed)?;
+    // niffler reads only the first stream of xz, and knows no lzma.
+    let mut reader = if XZ_STARTS.iter().any(|start| packed.starts_with(start)) {
+        let streams = Stream::new_auto_decoder(u64::MAX, CONCATENATED)?;
+        Box::new(XzDecoder::new_stream(&packed[..], streams))
+    } else {
+        niffler::get_reader(Box::new(&packed[..]))?.0
+    };
+    reader.read_to_end(&mut bytes)?;
+    Ok(bytes)
 }
 
 /// The parser wants each clause to end its line, and does not know the `%` that ends SATLIB's files.
@@ -51,6 +69,8 @@ fn one_clause_a_line(text: &str) -> String {
 mod tests {
     use std::io::Write;
 
+    use liblzma::read::XzEncoder;
+    use liblzma::stream::LzmaOptions;
     use niffler::{Format, Level};
 
     use super::*;
@@ -62,6 +82,13 @@ mod tests {
         let mut writer = niffler::get_writer(Box::new(&mut bytes), format, Level::One).unwrap();
         writer.write_all(CLEAN.as_bytes()).unwrap();
         drop(writer);
+        bytes
+    }
+
+    fn as_lzma() -> Vec<u8> {
+        let stream = Stream::new_lzma_encoder(&LzmaOptions::new_preset(6).unwrap()).unwrap();
+        let mut bytes = Vec::new();
+        XzEncoder::new_stream(CLEAN.as_bytes(), stream).read_to_end(&mut bytes).unwrap();
         bytes
     }
 
@@ -77,6 +104,12 @@ mod tests {
             marked.into(),
             compressed(Format::Gzip),
             compressed(Format::Lzma),
+            compressed(Format::Bzip),
+            compressed(Format::Zstd),
+            [&CLEAN[..12], &CLEAN[12..]]
+                .map(|it| liblzma::encode_all(it.as_bytes(), 1).unwrap())
+                .concat(),
+            as_lzma(),
         ] {
             assert_eq!(read(&file[..]).unwrap().to_string(), CLEAN, "{file:?}");
         }
