@@ -16,7 +16,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from . import _output
+from . import _native, _output
 from ._client import Client, _close_clients, check_not_loading
 from .errors import AllbackError
 
@@ -62,7 +62,7 @@ class LocalCluster(Client):
         self._choose(ship, data)
         worker = [str(COMMAND), "worker", *(f"--python={it}" for it in modules or ())]
         pooled = [f"--pools={name}" for name, count in (pools or {}).items() for _ in range(count)]
-        workers = (workers or len(os.sched_getaffinity(0))) + len(pooled)
+        workers = (workers or _native.cores()) + len(pooled)
         flags = [f"--workers={workers}", f"--slots={slots}", "--allow-programs", *pooled]
         flags += [f"--memory-budget={memory_budget}"] if memory_budget else []
         with ExitStack() as cleanup:

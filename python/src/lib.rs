@@ -31,6 +31,12 @@ mod _native {
     #[pymodule_export]
     const GREETING: &str = allback_prover::python::wire::GREETING;
 
+    /// Those that this process may use, given its affinity and its control group.
+    #[pyo3::pyfunction]
+    fn cores() -> std::io::Result<usize> {
+        std::thread::available_parallelism().map(usize::from)
+    }
+
     #[pyo3::pyfunction]
     fn printable(text: &str) -> String {
         allback_protocol::text::printable(text)

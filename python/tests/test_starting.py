@@ -2,6 +2,8 @@
 
 import os
 import signal
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -112,3 +114,15 @@ def test_no_more_processes_import_at_once_than_the_worker_has_cores(tmp_path, tw
         assert meeting(cluster, tmp_path / ".met", 8, ship=ship) == [1] * 8
     marks = Path(".imports").read_text()
     assert max(2 * marks[:n].count("(") - n for n in range(len(marks))) in (1, 2)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it needs root")
+def test_a_local_cluster_heeds_a_quota_of_cores():
+    """The files of the control group are stand-ins, in a mount namespace."""
+    count = "import allback\nwith allback.LocalCluster() as it: print(len(list(it.dir.glob('worker-*'))))"
+    scene = """mount -t tmpfs groups /sys/fs/cgroup && cd /sys/fs/cgroup && mkdir cpu &&
+        echo cpu > cgroup.controllers && echo 100000 100000 > cpu.max &&
+        echo 100000 > cpu/cpu.cfs_quota_us && echo 100000 > cpu/cpu.cfs_period_us && cd - >&2 && "$@"
+    """
+    command = ["unshare", "--mount", "sh", "-c", scene, "-", sys.executable, "-c", count]
+    assert subprocess.check_output(command, text=True) == "1\n"
