@@ -4,6 +4,11 @@
 
 use std::fmt::Display;
 
+/// In JSON a line can end only between two values, and a prover's task is one line.
+pub fn json_on_one_line(json: &[u8]) -> Vec<u8> {
+    json.iter().map(|&byte| if b"\r\n".contains(&byte) { b' ' } else { byte }).collect()
+}
+
 /// Spells out the control characters in a text, as JSON does, but for newlines and tabs.
 pub fn printable(text: impl Display) -> String {
     let mut shown = String::new();

@@ -8,6 +8,7 @@ use allback_protocol::kind::TaskTypes;
 use allback_protocol::limits::MAX_NAME_BYTES;
 use allback_protocol::scope::Continuation;
 use allback_protocol::task::Kind;
+use allback_protocol::text::json_on_one_line;
 use allback_protocol::{codec, pool};
 use allback_worker::Handles;
 use rustc_hash::FxHashMap;
@@ -94,8 +95,11 @@ impl Handlers {
                         "only a task that is written in Rust can be given tables in JSON".into()
                     );
                 }
-                let task =
-                    DynamicTask { name: name.into(), arguments: json.into(), ..Default::default() };
+                let task = DynamicTask {
+                    name: name.into(),
+                    arguments: json_on_one_line(json),
+                    ..Default::default()
+                };
                 run_json(task, cx)
             }),
         );

@@ -35,8 +35,8 @@ pub struct SubmitArgs {
     job: Name,
     /// The name of its first task's type
     task: String,
-    /// That task, as JSON
-    #[arg(default_value = "null")]
+    /// That task, as JSON, or `@FILE` for a file that has it
+    #[arg(default_value = "null", value_parser = super::payload::read)]
     payload: String,
     /// Run that task in this pool of workers. Its children do not inherit that
     #[arg(long, value_name = "NAME")]
@@ -140,16 +140,12 @@ pub fn submit(args: SubmitArgs, out: Output) -> Result<Exit> {
         let job = match program {
             Some(program) => {
                 serde_json::from_str::<Value>(&args.payload).context("the task is not JSON")?;
-                // In JSON a line can end only between two values, and a prover's task is one line.
-                let json = args.payload.replace('\n', " ");
+                let json = allback_protocol::text::json_on_one_line(args.payload.as_bytes());
                 // By this the bank knows a later try, and starts no second job.
                 let call = RandomState::new().hash_one(0);
                 loop {
-                    let task = put(&program, client)?.first_task(
-                        &args.task,
-                        json.clone().into(),
-                        Vec::new(),
-                    );
+                    let task =
+                        put(&program, client)?.first_task(&args.task, json.clone(), Vec::new());
                     let task = task.with_pool(args.pool.clone());
                     match client.submit_in_call(&args.job.name, &task, false, call) {
                         // That has voided the program's table, which can be put anew.

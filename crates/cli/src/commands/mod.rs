@@ -10,6 +10,7 @@ mod faults;
 pub mod get;
 pub mod job;
 pub mod node;
+mod payload;
 pub mod ready;
 pub mod removal;
 pub mod restore;

@@ -38,6 +38,19 @@ fn hanging(turn: &Turn) -> Vec<u32> {
 }
 
 #[test]
+fn a_prover_gets_an_indented_file_of_any_length_on_one_line() {
+    let turn = Turn::take();
+    let echo = r#"echo allback 2 echo; while read -r _ n _ _ _ it; do echo "$n emit : $it"; echo "$n done"; done"#;
+    let up = up(&turn, "--workers 1 --banks 1 --slots 1", &["sh", "-c", echo]);
+    let goal = serde_json::json!({ "lemmas": Vec::from_iter(0..30_000) });
+    fs::write(turn.path("goal.json"), format!("\u{feff}{goal:#}\n").replace('\n', "\r\n")).unwrap();
+    let submit = format!("submit file echo @{}", turn.path("goal.json").display());
+    assert_eq!(up.run(&submit).code, Some(0));
+    let job = up.client().job("file").unwrap();
+    assert_eq!(job.results::<serde_json::Value>().next().unwrap().unwrap(), goal);
+}
+
+#[test]
 fn the_c_example_counts_queens_while_workers_are_killed() {
     let turn = Turn::take();
     let (source, queens) = (format!("{ROOT}/examples/prover/queens.c"), turn.path("queens"));
