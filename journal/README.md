@@ -166,6 +166,7 @@ All the decisions follow by subject.
 - [Shipping a program](shipping.md): a table that each task refers to, and a version that follows the source.
 - [Output](output.md): why a leader keeps it in memory, and time that is sampled.
 - [The status page](status-page.md), and how it costs the banks next to nothing.
+- [Outages that nobody heard of](silent-outages.md): a missing first bank, the monitor, evictions and clouds' notices.
 
 ## Checking and measuring
 

@@ -69,5 +69,6 @@ apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata: {name: allback-bank0}
 spec:
-  maxUnavailable: 1
+  # A majority of the seats. A spare that finds no node must not keep every other from being drained.
+  minAvailable: 2
   selector: {matchLabels: {app: allback-bank0}}

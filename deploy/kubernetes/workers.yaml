@@ -56,3 +56,11 @@ spec:
       spec:
         accessModes: [ReadWriteOnce]
         resources: {requests: {storage: 100Gi}}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: allback-worker}
+spec:
+  # Those that leave hand their tables to those that stay.
+  maxUnavailable: 25%
+  selector: {matchLabels: {app: allback-worker}}

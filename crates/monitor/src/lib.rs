@@ -84,12 +84,13 @@ impl Monitor {
         format!("http://{}/", self.address)
     }
 
-    /// Connects to a cluster. While no bank answers, the page says what the first waits for.
+    /// Connects to a cluster, however long it is down. Meanwhile the page says what the first bank waits for, if it can tell.
     pub fn connect(&self, options: &ClientOptions) -> Result<Client, allback::Error> {
         loop {
             match Client::connect(options.clone()) {
-                Err(allback::Error::Unreachable { wait: Some(wait), .. }) => {
-                    self.history.lock().leaderless = vec![*wait];
+                Err(ref error @ allback::Error::Unreachable { ref wait, .. }) => {
+                    tracing::warn!("still connecting: {error}");
+                    self.history.lock().leaderless = Vec::from_iter(wait.as_deref().cloned());
                 }
                 other => return other,
             }

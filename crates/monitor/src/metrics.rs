@@ -20,10 +20,7 @@ const COST_SHOWN_MS: u64 = 10 * 60 * 1000;
 
 pub(crate) fn text(latest: Option<Arc<Sample>>) -> String {
     let (mut registry, mut text) = (Registry::default(), String::new());
-    if let Some(latest) = latest {
-        let allback = registry.sub_registry_with_prefix("allback");
-        allback.register_collector(Box::new(Metrics(latest)));
-    }
+    registry.sub_registry_with_prefix("allback").register_collector(Box::new(Metrics(latest)));
     text::encode(&mut text, &registry).expect("writing to a string cannot fail");
     text
 }
@@ -76,14 +73,15 @@ const OF_JOB: &[Figure<JobStatus>] = &[
 ];
 
 #[derive(Debug)]
-struct Metrics(Arc<Sample>);
+struct Metrics(Option<Arc<Sample>>);
 
 impl Collector for Metrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let (Sample { unix_ms, cluster, jobs, .. }, encoder) = (&*self.0, &mut encoder);
-        let help = "When the cluster last answered";
+        let (unix_ms, encoder) = (self.0.as_ref().map_or(0, |it| it.unix_ms), &mut encoder);
+        let help = "When the cluster last answered, or 0";
         let mut time = encoder.encode_descriptor("sample_time_seconds", help, None, Gauge)?;
-        time.encode_gauge(&(*unix_ms as f64 / 1000.0))?;
+        time.encode_gauge(&(unix_ms as f64 / 1000.0))?;
+        let Some(sample @ Sample { cluster, jobs, .. }) = self.0.as_deref() else { return Ok(()) };
 
         let up = cluster.banks.iter().map(|bank| (bank.id.to_string(), 1));
         let down = cluster.unreachable.iter().map(|bank| (bank.to_string(), 0));
@@ -124,7 +122,7 @@ impl Collector for Metrics {
             ["running", "done", "cancelled", "failed", "suspended"].map(|s| (s.into(), count(s)));
         family(encoder, (Gauge, "jobs", "Jobs that are not deleted"), "state", states)?;
         for &(kind, name, help, of) in OF_JOB {
-            let running = self.0.running();
+            let running = sample.running();
             // Prometheus keeps the label `job` for itself.
             family(encoder, (kind, name, help), "name", running.map(|j| (j.name.clone(), of(j))))?;
         }
@@ -132,7 +130,7 @@ impl Collector for Metrics {
         let help = "The time of its runs times their slots, whether or not they counted";
         let mut costs = encoder.encode_descriptor("job_slot_seconds", help, None, Counter)?;
         let has_just_ended =
-            |job: &JobStatus| *unix_ms < job.submitted_unix_ms + job.elapsed_ms + COST_SHOWN_MS;
+            |job: &JobStatus| unix_ms < job.submitted_unix_ms + job.elapsed_ms + COST_SHOWN_MS;
         for job in jobs.iter().filter(|job| job.verdict.is_none() || has_just_ended(job)) {
             let labels = [("name", job.name.clone()), ("owner", job.settings.owner.clone())];
             let mut series = costs.encode_family(&labels)?;

@@ -119,7 +119,9 @@ impl<T> Reader<T> {
         // A replica that hangs may still shake hands.
         let is_answering =
             matches!(event, LinkEvent::Progress(_)) && self.dialer.leader().is_some();
-        if is_answering || matches!(event, LinkEvent::Frame(..)) {
+        // Any bank shows the way and names what is revoked.
+        let is_of_any = matches!(message, Some(FromBank::Guides(..) | FromBank::Revoked(_)));
+        if is_answering || matches!(event, LinkEvent::Frame(..)) && !is_of_any {
             self.heard_at = now;
         }
         match message? {

@@ -10,6 +10,7 @@ mod browser;
 mod bursts;
 mod checkpoints;
 mod cleanups;
+mod cloud_notice;
 mod come_and_go;
 mod commands;
 mod containers;

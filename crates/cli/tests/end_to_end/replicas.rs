@@ -49,6 +49,30 @@ fn a_bank_without_a_leader_says_what_it_waits_for_even_if_it_is_the_first() {
 }
 
 #[test]
+fn the_first_bank_is_missed_though_another_shows_the_way() {
+    let turn = Turn::take();
+    let mut site = Site::start(&turn, 2);
+    (0..3).for_each(|seat| site.stop(0, seat));
+    let status = format!("status --join {},{}", site.join(), site.addresses[1].join(","));
+    assert_eq!(site.expect_wait(&status, "any_replica")["bank"], 0);
+}
+
+#[test]
+fn a_monitor_that_starts_in_an_outage_trips_an_alert_and_waits() {
+    let turn = Turn::take();
+    let mut site = Site::start(&turn, 1);
+    site.stop_all();
+    let address = free_address();
+    let flags = format!("monitor --connect-timeout 200ms --http {address}");
+    let _monitor = Process::start(&mut site.command(&flags));
+    let metrics = || run(Command::new("curl").args(["-s", &format!("{address}/metrics")])).stdout;
+    eventually("it serves", || metrics().contains("allback_sample_time_seconds 0"));
+    thread::sleep(Duration::from_secs(1));
+    site.run_all();
+    eventually("it has connected", || metrics().contains("allback_bank_up{bank=\"0\"} 1"));
+}
+
+#[test]
 fn a_missing_bank_and_one_of_another_cluster_are_shown_as_waits() {
     let turn = Turn::take();
     let mut site = Site::start(&turn, 2);
