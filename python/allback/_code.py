@@ -8,6 +8,12 @@ from types import CodeType
 
 # Code that uses one of these may take a variable's name from a text.
 LOOKUPS = frozenset(["globals", "eval", "exec", "modules", "__main__"])
+# The word for `is` with anything but a constant, and for a pattern of a sequence or a mapping.
+TESTS_IDENTITY = "==="
+_TEST = re.compile(
+    b"(?<!\\x%02x)\\x%02x|\\x%02x|\\x%02x"
+    % tuple(dis.opmap[it] for it in ("LOAD_CONST", "IS_OP", "MATCH_SEQUENCE", "MATCH_MAPPING"))
+)
 
 
 @functools.lru_cache(1 << 12)
@@ -37,7 +43,10 @@ def of(text: bytes | str) -> list[CodeType]:
 def words_of(code: CodeType) -> set[str]:
     """Its names and its texts."""
     found = (it for inner in codes(code) for it in (*inner.co_names, *inner.co_consts))
-    return {it for it in found if type(it) is str}
+    words = {it for it in found if type(it) is str}
+    # What a dataclass is given compares only classes so.
+    written = (it for it in codes(code) if it.co_filename != "<string>")
+    return words | {TESTS_IDENTITY for it in written if _TEST.search(it.co_code[::2])}
 
 
 def lines_of(code: CodeType) -> range:

@@ -63,8 +63,8 @@ GENERATORS = frozenset(
 # Code with one of these words may look a variable up by a text.
 FINDS_BY_TEXT = FINDS_OWN_MODULE | FINDS_THE_SCRIPT
 FINDS_ATTRIBUTES = frozenset(["getattr", "vars", "__dict__", "attrgetter"])
-VALUES = frozenset(["values", "items", "popitem"])
-LOOPS = VALUES | {"vars", "__dict__"}
+# Code with one of these can tell poison from its value, since Python asks no value for them.
+TELLS = frozenset(["type", "id", "is_", "is_not", _code.TESTS_IDENTITY])
 OTHER_HASHES = (
     "is made of hashes of texts, and the job keeps those of its first client. Make it at the top of a "
     "module, or in the `@allback.setup` of an `allback.Program`"
@@ -104,10 +104,8 @@ class State:
     uncallable: Collection[tuple[str, str]] = ()
     # For a running job: the names to which the client's code gives what it has from `hash`.
     of_hashes: Collection[str] = ()
-    # A loop looks up no name, and `type` calls no code of poison. If the job's code has `type`: the `LOOPS` that it has
-    # too, and the functions that go through their module's variables.
+    # If the job's code can tell poison from its value in a loop: by which words.
     loops: Collection[str] = ()
-    loopers: Collection[str] = ()
 
     def __post_init__(self) -> None:
         self.knows_sympy = self.knows_views = True
@@ -164,21 +162,17 @@ class State:
         )
         state.given_paths = sorted(filter(_paths.absolute, given or ()))
         words = words | variables.words
+        state.loops = words & TELLS
+        is_open = state.loops or words & FINDS_ATTRIBUTES
+        finds_any = words & {*FINDS_BY_TEXT, f"import {variables.imports.script}"}
         state.looked_up = {
             it.path
             for it in variables.all.values()
             if it.path in words
-            or words & FINDS_BY_TEXT
-            or (
-                words & FINDS_ATTRIBUTES and it.module not in (variables.imports.script, "__main__")
-            )
+            or finds_any
+            or (is_open and it.module not in (variables.imports.script, "__main__"))
         }
         state.uncallable = {(it.module, it.path) for it in left if not callable(it.value)}
-        if "type" in words:
-            state.loops = words & LOOPS
-            state.loopers = [
-                key for key, it in reached.items() if "globals" in it.words and it.words & VALUES
-            ]
         if given is None and "hash" in words:
             tops = (
                 it for _, text in _assignments.texts(variables.imports) for it in _code.of(text)
@@ -237,15 +231,7 @@ class State:
         now, poisons = here.all | {it.key: it for it in sent}, dict[int, object]()
         if self.knows_views:
             receiver.refuse_hashes(now, self.of_hashes if as_client else ())
-            receiver.guard_parts(self.looked_up, {*self.loops})
-            gaps = {f"{module}.{name}": module for module, name in self.unnamed}
-            gaps |= {key: now[key].module for key in receiver.lost | unsteady if key in now}
-            for key in (key for key in self.loopers if key in now):
-                for gap in (gap for gap, module in gaps.items() if module == now[key].module):
-                    receiver.lost[key] = (
-                        f"`{key}` goes through `globals()`, where `type` would miss that `{gap}` has "
-                        "not travelled. Keep those values in a list, or use an `allback.Program`"
-                    )
+            receiver.guard_parts(self.looked_up)
         lost = {
             key: receiver.lost[cause] for key, cause in spread(receiver.lost, self.needs).items()
         }
@@ -275,12 +261,16 @@ class State:
             _set(now[key], value)
             if type(type(value)) is _poison.Kind:
                 guarded.append(now[key][:2])
+                if self.loops and issubclass(type(cls := now[key].holder), type):
+                    _poison.guard_class(cls, now[key].path.rpartition(".")[2])
         holders = here.modules | {"builtins": sys.modules["builtins"]}
         for module, holder in holders.items() if self.knows_views else ():
             _poison.guard(
                 vars(holder),
                 {name for it, name in guarded if it == module and name in self.looked_up},
             )
+        if self.loops:
+            _poison.guard_loops()
         return spelling, [it for it in sent if it.kind == "subclasses"]
 
 
@@ -459,9 +449,8 @@ class _Receiver(pickle.Unpickler):
                 if is_named or any(abs(number) >= _stored_hashes.WHOLE for number in numbers):
                     self.lost[key] = f"`{key}` {OTHER_HASHES}"
 
-    def guard_parts(self, looked_up: Collection[str], loops: set[str]) -> None:
+    def guard_parts(self, looked_up: Collection[str]) -> None:
         """Has a task fail where it looks up a mark: by its own name if it must use that, and otherwise by its variable's."""
-        spaces = _spaces_of(self.memo.copy().values()) if loops and self.marks else set()
         self.memo.clear()
         marks = self.marks
         values = tuple(it.value for it in marks.values())
@@ -469,12 +458,8 @@ class _Receiver(pickle.Unpickler):
         # Python 3.13 lists that tuple too.
         for holder in (it for it in holders if it is not values):
             named: dict[str, _Mark] = {}
-            is_looped = loops & VALUES and (id(holder) not in spaces or loops - VALUES)
             # Python hides an error that is raised as it looks into a class.
-            if type(holder) is dict and (
-                "__spec__" in holder
-                or (not is_looped and ("__module__" not in holder or "__name__" in holder))
-            ):
+            if type(holder) is dict and ("__module__" not in holder or "__name__" in holder):
                 named = {
                     k: marks[id(v)] for k, v in holder.items() if id(v) in marks and type(k) is str
                 }
@@ -513,11 +498,6 @@ _kept: list[object] = []
 
 def _keep(objects: Iterable[object]) -> None:
     _kept.extend(objects)
-
-
-def _spaces_of(objects: Iterable[Any]) -> set[int]:
-    """The addresses of the dictionaries that have their attributes."""
-    return {id(_parts.space_and_slots(it)[0]) for it in objects if not issubclass(type(it), type)}
 
 
 def _weakly_held(it: Any) -> list[object]:

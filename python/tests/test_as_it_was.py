@@ -98,7 +98,59 @@ CASES = {
         "",
         "AXIOM = 'p'",
         "[k for k, it in globals().items() if type(it) is str and k.isupper()]",
-        "goes through `globals()`",
+        "a loop would meet",
+    ),
+    "a loop over a class": (
+        DATABASE,
+        "Engine.db = connect()",
+        "[type(it) is sqlite3.Connection for it in vars(Engine).values()]",
+        "`main.Engine.db`",
+    ),
+    "a class's dictionary": (
+        DATABASE,
+        "Engine.db = connect()",
+        "type(Engine.__dict__['db']) is sqlite3.Connection",
+        "`main.Engine.db`",
+    ),
+    "a class's attribute that is hidden": (
+        DATABASE + "\ndef own():\n it = Engine(); it.db = 1\n return it.db",
+        "Engine.db = connect()",
+        "type(own()).__name__",
+    ),
+    "a loop over a module": (
+        "import started",
+        "pass",
+        "[k for k, it in vars(started).items() if type(it) is float]",
+        "`started.AT`",
+    ),
+    "a package's loop": (
+        "import inspect, started",
+        "pass",
+        "[k for k, it in inspect.getmembers(started) if type(it) is float]",
+        "`started.AT`",
+    ),
+    "a helper's loop over a copy": (
+        DATABASE + "\ndef kinds(space): return [type(it) is str for it in space.values()]",
+        "AXIOM = 'p'",
+        "sum(kinds({**globals()}))",
+        "a loop would meet",
+    ),
+    "a search for a name by identity": (
+        "GOAL = ['p']\ndef names(x): return [k for k, it in globals().items() if it is x]",
+        "zz = GOAL",
+        "names(GOAL)",
+        "a loop would meet",
+    ),
+    "a pattern in a loop": (
+        "def is_pair(it):\n match it:\n  case [_, _]: return True",
+        "zz = ['p', 'q']",
+        "[k for k, it in globals().items() if is_pair(it)]",
+        "a loop would meet",
+    ),
+    "a loop over other attributes": (
+        DATABASE + "\nimport started\nE = Engine(); E.n = 1",
+        "Engine.db = connect()",
+        "[type(it).__name__ for it in vars(E).values()], type(globals()) is dict",
     ),
     "a loop beside it": (
         DATABASE,
@@ -169,6 +221,7 @@ CASES = {
 def test_a_task_agrees_with_its_script_or_says_why(bare, case):
     top, main, answer, *error = CASES[case]
     put({"main.py": SCRIPT.format(top, main, answer), "a.cnf": ""})
+    put({"started.py": "import time\nAT = time.time()"})
     said = output("main.py", env=join_env(bare))
     assert error[0] in said if error else said == "True"
 
