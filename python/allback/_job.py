@@ -216,6 +216,7 @@ def _load_program(copy: str, modules: list[str]) -> None:
     origin = copy
     with suppress(FileNotFoundError):
         origin = os.fsdecode(Path(copy, ORIGIN).read_bytes())
+        _reading.is_trusting = not origin.endswith("/")
     _enter(copy, "", [""])
     sys.path.insert(0, copy)
     if not modules:

@@ -20,7 +20,7 @@ from .errors import AllbackError
 
 # Whether this process runs tasks. A client may well read a result without asking for its hash.
 is_in_job = False
-# Whether its job has plan 7 or an earlier one. Those take a stored hash as it is, if texts hash alike.
+# Whether an earlier release has begun the running task's job. Those take a stored hash as it is, if texts hash alike.
 is_trusting = False
 
 
@@ -31,12 +31,13 @@ def loads(
     respell: Callable[[str], str] | None = None,
     *,
     is_trusted: bool = False,
+    is_moved: bool = False,
     is_earlier: bool = False,
 ) -> Any:
     """`main` names the module that is meant by `__main__`.
 
-    The stored hashes of one that `is_trusted` are taken as they are. Those of one that `is_earlier` are made anew, as the
-    release that wrote it has promised.
+    The stored hashes of one that `is_trusted` are taken as they are. One that `is_moved` is known to be from a process
+    with other hashes, and gets plain ones anew. One that `is_earlier` gets what the release that wrote it has promised.
     """
     if not respell and (is_trusted or pickle.STACK_GLOBAL not in data):
         return _pickling.loads(data, tables, main)
@@ -44,10 +45,10 @@ def loads(
     fast.tables, fast.main = tables, main
     if not respell:
         value = fast.load()
-        if not (fast.has_suspects and any(stale_among([*fast.memo.copy().values()]))):
+        if not (fast.has_suspects and any(stale_among([*fast.memo.copy().values()], is_earlier))):
             return value
     slow = _Mender(data, fast.find_class, respell or str)
-    slow.is_trusted, slow.is_earlier = is_trusted, is_earlier
+    slow.is_trusted, slow.is_moved, slow.is_earlier = is_trusted, is_moved, is_earlier
     try:
         value = slow.load()
     except TypeError as error:
@@ -57,7 +58,7 @@ def loads(
         raise
     # Those that were made of their hash.
     made = [] if is_trusted else [it for it in slow.memo.values() if id(it) not in slow.checked]
-    for it, name in stale_among(made):
+    for it, name in stale_among(made, is_earlier):
         if not has_own_way(type(it)):
             why = _stored_hashes.why(it, name)
             raise _poison.fail(why) if is_in_job else AllbackError(why)
@@ -66,14 +67,14 @@ def loads(
     return value
 
 
-def stale_among(objects: Sequence[Any]) -> Iterator[tuple[Any, str]]:
+def stale_among(objects: Sequence[Any], is_earlier: bool = False) -> Iterator[tuple[Any, str]]:
     """Of all that a pickle has made: those with a stored hash that came with it and may not fit, and its name."""
     classes = dict(zip(map(id, map(type, objects)), map(type, objects), strict=True))
     if suspects := {key for key, cls in classes.items() if _stored_hashes.may_have(cls)}:
         copied = {*map(id, numbers_in(objects))}
         for it in objects:
             if id(type(it)) in suspects:
-                yield from ((it, name) for name in _stale(it, copied))
+                yield from ((it, name) for name in _stale(it, copied, is_earlier))
 
 
 def numbers_in(objects: Iterable[Any]) -> list[int]:
@@ -99,14 +100,16 @@ def _parts_of(state: Any, depth: int) -> Iterator[Any]:
             yield from _parts_of(part, depth - 1)
 
 
-def _stale(it: Any, copied: set[int]) -> list[str]:
+def _stale(it: Any, copied: set[int], is_earlier: bool) -> list[str]:
+    """An earlier release has promised to keep any number that is not evidently a hash."""
     cls, values = type(it), attributes_of(it)
     if issubclass(cls, tuple):
         values.update(zip(getattr(cls, "_fields", ()), tuple.__iter__(it), strict=False))
     return [
         name
         for name in _stored_hashes.among(cls, values)
-        if copied.issuperset(map(id, _stored_hashes.numbers(values[name])))
+        if (not is_earlier or _stored_hashes.is_evident(cls, name))
+        and copied.issuperset(map(id, _stored_hashes.numbers(values[name])))
         and not _stored_hashes.fits(cls, values, name)
     ]
 
@@ -127,7 +130,7 @@ _Slow: Any = pickle._Unpickler
 
 class _Mender(_Slow):  # type: ignore[misc]
     why_lost = ""
-    is_trusted = is_earlier = is_in_child = False
+    is_trusted = is_moved = is_earlier = is_in_child = False
 
     def __init__(
         self, data: bytes, find_class: Callable[[str, str], Any], respell: Callable[[str], str]
@@ -146,7 +149,7 @@ class _Mender(_Slow):  # type: ignore[misc]
         copied = [it for it in _parts_of(state, 3) if type(it) is int]
         super().load_build()
         self.checked[id(it)] = it
-        if not (names := _stale(it, {*map(id, copied)})):
+        if not (names := _stale(it, {*map(id, copied)}, self.is_earlier)):
             return
         if has_own_way(cls):
             # The class has got its `__reduce__` since this pickle was made.
@@ -161,11 +164,16 @@ class _Mender(_Slow):  # type: ignore[misc]
             self._settle(it, names, self._remade_by_a_child.get(len(self.checked), {}))
 
     def _settle(self, it: object, names: list[str], anew: dict[str, Any]) -> None:
-        old = attributes_of(it)
+        cls, old = type(it), dict(attributes_of(it))
         for name in (name for name in names if anew.get(name) != old[name]):
-            is_made_anew = self.is_earlier and name in anew
             # Any other may depend on what the constructor has done there, such as to number a symbol.
-            if is_made_anew and (_stored_hashes.fits(type(it), old | anew, name) or self._is_pure):
+            is_plain = name in anew and _stored_hashes.fits(cls, old | anew, name)
+            if self.is_earlier and not is_plain:
+                # That release called the class here.
+                anew = _remaking.of_an_equal(it, names)
+            is_due = self.is_earlier or (self.is_moved and is_plain)
+            # A class that is handed its number gives its default.
+            if is_due and name in anew and name in _stored_hashes.among(cls, old | anew):
                 assign(it, {name: anew[name]})
             else:
                 assign(it, {name: self._lose(it, name)})
@@ -179,13 +187,9 @@ class _Mender(_Slow):  # type: ignore[misc]
     def _remade_by_a_child(self) -> dict[int, dict[str, Any]]:
         return _remaking.in_a_child(self._remake) or {}
 
-    @functools.cached_property
-    def _is_pure(self) -> bool:
-        return bool(_remaking.in_a_child(lambda: _remaking.changes_nothing(self._remake)))
-
     def _remake(self) -> dict[int, dict[str, Any]]:
         again = _Mender(self.data, self.find_class, self.respell)
-        again.is_in_child = True
+        again.is_in_child, again.is_earlier = True, self.is_earlier
         again.load()
         return again.remade
 
@@ -196,7 +200,8 @@ class _Mender(_Slow):  # type: ignore[misc]
         cls = type(it := self.stack[-1])
         if self.is_trusted or not (hasattr(cls, "_fields") and _stored_hashes.may_have(cls)):
             return
-        if issubclass(cls, tuple) and (names := _stale(it, {*map(id, numbers_in([fields]))})):
+        copied = {*map(id, numbers_in([fields]))}
+        if issubclass(cls, tuple) and (names := _stale(it, copied, self.is_earlier)):
             lost = {name: self._lose(it, name) for name in names if not has_own_way(cls)}
             self.stack[-1] = it._replace(**lost) if lost else copy.copy(it)
 

@@ -1,18 +1,22 @@
 """Asks a class what hash it gives an equal object. Its constructor may have effects, so that is for a forked child."""
 
+import ast
+import copy
 import inspect
 import os
 import pickle
 import signal
+import textwrap
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
-from . import _modules, _poison
+from . import _poison
 from ._parts import assign, attributes_of
 
 # A lock that another thread has had stays taken in the child.
 SECONDS = 60
+MAKERS = "__init__", "__post_init__", "__hash__"
 
 
 def in_a_child(ask: Callable[[], object]) -> Any:
@@ -47,42 +51,62 @@ def unconfirmed(unfit: list[tuple[object, str]]) -> list[tuple[object, str]]:
     return [it for it, is_sound in zip(unfit, sound, strict=True) if not is_sound]
 
 
-def changes_nothing(act: Callable[[], object]) -> bool:
-    """Whether the user's variables are afterwards what they were."""
-    from ._variables import Variables
-
-    def digests() -> dict[str, bytes]:
-        variables = Variables(_modules.Imports.here(()))
-        variables.digest([*variables.all])
-        return variables.digests
-
-    before = digests()
-    act()
-    return digests() == before
-
-
 def hashes_anew(it: object, stored: list[str]) -> dict[str, Any]:
     """Those `stored` attributes of an equal object. One that differs between two such is an identity."""
+    anew, twin = (of_an_equal(it, stored) for _ in range(2))
+    return {name: anew[name] for name in anew if anew[name] == twin.get(name)} or _again(it, stored)
+
+
+def of_an_equal(it: object, stored: list[str]) -> dict[str, Any]:
+    """Those `stored` attributes of an equal object, if its class makes one of the others."""
     old = attributes_of(it)
     for is_guess in False, True:
         with suppress(Exception):
-            made = [_remake(it, stored, is_guess) for _ in range(2)]
             # It may store its hash only once it is asked.
-            if hash(made[0]) != hash(made[1]):
-                break
-            anew, twin = (dict(attributes_of(it)) for it in made)
-            is_equal = not is_guess and made[0] == it
+            hash(made := _remake(it, stored, is_guess))
+            anew = dict(attributes_of(made))
+            is_equal = not is_guess and made == it
             if not is_equal:
                 # Its `__eq__` may compare the hashes in place of some attributes, so each of those must agree.
-                assign(made[0], {name: old[name] for name in stored})
+                assign(made, {name: old[name] for name in stored})
                 try:
                     others = anew.keys() - {*stored}
-                    is_equal = made[0] == it and all(old[name] == anew[name] for name in others)
+                    is_equal = made == it and all(old[name] == anew[name] for name in others)
                 finally:
-                    assign(made[0], {name: anew[name] for name in stored})
+                    assign(made, {name: anew[name] for name in stored})
             if is_equal:
-                return {name: anew[name] for name in stored if anew[name] == twin[name]}
+                return {name: anew[name] for name in stored}
     return {}
+
+
+def _again(it: object, stored: list[str]) -> dict[str, Any]:
+    """Those to which its class's statements give the same number here, if they get the other attributes.
+
+    A class may parse a text that it does not keep. Each statement that needs that text fails, and is passed over.
+    """
+    old, same = dict(attributes_of(it)), {}
+    others = {name: value for name, value in old.items() if name not in stored}
+    for method in (vars(base).get(name) for base in type(it).__mro__ for name in MAKERS):
+        with suppress(Exception):
+            function: Any = ast.parse(textwrap.dedent(inspect.getsource(method))).body[0]  # type: ignore[arg-type]
+            parts = {
+                k: copy.copy(v) if type(v) in (list, dict, set) else v for k, v in others.items()
+            }
+            given = {name.lstrip("_"): value for name, value in parts.items()}
+            for node in ast.walk(function):
+                match node:
+                    case ast.Assign([ast.Attribute(attr=name)], ast.Name(local)) if name in parts:
+                        given[local] = parts[name]
+            space = {**inspect.unwrap(method).__globals__, function.args.args[0].arg: it}  # type: ignore[arg-type]
+            assign(it, dict.fromkeys(stored))
+            for statement in function.body:
+                assign(it, parts)
+                space |= given
+                with suppress(Exception):
+                    exec(compile(ast.Module([statement], []), "", "exec"), space)  # noqa: S102
+            same |= {name: old[name] for name in stored if attributes_of(it)[name] == old[name]}
+        assign(it, old)
+    return same
 
 
 def _remake(it: object, stored: list[str], is_guess: bool) -> object:

@@ -9,7 +9,7 @@ from ._native import TableRef
 
 # The name of a job's script, if any, follows a pickle with objects, between two of these. Its reader may import that.
 SCRIPT_MARK = b"\0"
-# Jobs with plan 7 or an earlier one put this there, which tells how they hash texts.
+# Jobs that an earlier release has begun put this there, which tells how they hash texts.
 HASHES = hash("allback").to_bytes(8, signed=True) + b"#"
 
 

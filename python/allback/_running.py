@@ -139,9 +139,15 @@ def _read(
     respell: Callable[[str], str] | None,
 ) -> Any:
     is_moved = arguments.startswith(OTHER_HASHES)
-    is_trusted = _reading.is_trusting and not is_moved
+    is_earlier = _reading.is_trusting
     return _reading.loads(
-        arguments, tables, script, respell, is_trusted=is_trusted, is_earlier=is_moved
+        arguments,
+        tables,
+        script,
+        respell,
+        is_trusted=is_earlier and not is_moved,
+        is_moved=is_moved,
+        is_earlier=is_earlier,
     )[:2]
 
 

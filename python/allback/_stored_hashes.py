@@ -35,6 +35,8 @@ class Suspects(NamedTuple):
     constants: list[str | int]
     # The parts that its hashes have turned out to be made of.
     recipes: list[tuple[Part, ...]]
+    # Those that are seen to come from `hash`, and to go into the object's own.
+    evident: set[str]
 
 
 _known: dict[int, Suspects] = {}
@@ -50,6 +52,10 @@ def among(cls: type, values: dict[str, Any]) -> list[str]:
     return [name for name, it in least if any(abs(n) >= it for n in numbers(values.get(name)))]
 
 
+def is_evident(cls: type, name: str) -> bool:
+    return name in _known[id(cls)].evident
+
+
 def numbers(value: Any) -> list[int]:
     """An attribute may have a hash beside other parts of a key."""
     if type(value) is tuple or type(value) is list:
@@ -59,7 +65,7 @@ def numbers(value: Any) -> list[int]:
 
 def fits(cls: type, values: dict[str, Any], name: str) -> bool:
     """Whether that stored hash is, in this process, the hash of some other attributes."""
-    _, _, constants, recipes = _known[id(cls)]
+    _, _, constants, recipes, _ = _known[id(cls)]
     if any(_gives(it, values, values[name]) for it in recipes):
         return True
     stored = among(cls, values)
@@ -153,7 +159,7 @@ def _gives(recipe: tuple[Part, ...], values: dict[str, Any], number: int) -> boo
 
 
 def _suspects(cls: type) -> Suspects:
-    found = Suspects(cls, {}, [], [])
+    found = Suspects(cls, {}, [], [], set())
     methods = (inspect.getattr_static(cls, it, None) for it in ("__hash__", "__eq__"))
     method = next((it for it in methods if type(it) is FunctionType), None)
     if not method or type(cls) is _poison.Kind:
@@ -172,11 +178,13 @@ def _suspects(cls: type) -> Suspects:
     # A function may have passed one to the constructor.
     if any(f"{base.__name__}()" in made for base in cls.__mro__):
         found.least.update(dict.fromkeys(read, WHOLE))
+    found.evident.update(found.least)
     if hands_out and any("hash" in it.co_names and it.co_name != "__hash__" for it in codes):
         found.least.update(dict.fromkeys(read, WIDE))
     used = read if only_compares else {*chain(*map(_code.words_of, own))}
     found.least.update(dict.fromkeys(made & used, WIDE))
     read.update(*(_code.words_of(it) for it in own if it.co_name in read))
+    found.evident.update(made & read)
     if hands_out or dis.opmap["STORE_ATTR"] in method.__code__.co_code[::2]:
         found.least.update(dict.fromkeys(made & read, 2))
     spaces = [*map(vars, cls.__mro__), method.__globals__]

@@ -23,14 +23,15 @@ from importlib.machinery import PathFinder
 from pathlib import Path
 from typing import Any
 
-from . import _clean, _code, _modules, _packages
+from . import _clean, _code, _modules, _packages, _reading
 from ._parts import is_code
 from ._task import TASKS, Task, modules_with_tasks
 from ._variables import Variables
 from .errors import AllbackError
 
-# How the proof of a first task ends, and that of any other. A pickle ends in a full stop.
-FIRST, LATER = b"!", b"?"
+# How the proof of a first task ends, that of any other, and that in a job which an earlier release has begun. A pickle
+# ends in a full stop.
+FIRST, LATER, EARLIER = b"!", b"+", b"?"
 STARTS = frozenset(["subprocess.Popen", "os.system", "os.posix_spawn", "os.spawn"])
 # Names the descriptor of a file that lasts as long as a worker does, whichever processes it starts anew.
 TEXTS = "ALLBACK_PYTHON_TEXTS"
@@ -142,6 +143,7 @@ def check(name: str, arguments: bytes) -> tuple[bytes, str | None]:
     if _modules.is_shipped:
         return b"", None
     is_json = not arguments.startswith(b"\x80")
+    _reading.is_trusting = arguments.endswith(EARLIER)
     if (is_json or arguments.endswith(FIRST)) and not TASKS[name].version:
         # A file that no statement of its modules imports is not in its version, but may act on it.
         _refuse_edits(_outside(TASKS[name]._module, len(_modules.texts)))
@@ -150,7 +152,8 @@ def check(name: str, arguments: bytes) -> tuple[bytes, str | None]:
         return _own_proof(name, len(_modules.texts)), None
     if arguments.endswith(b"."):
         return b"", None
-    proof = arguments[-5 - int.from_bytes(arguments[-5:-1]) : -1] + LATER
+    proof = arguments[-5 - int.from_bytes(arguments[-5:-1]) : -1]
+    proof += EARLIER if _reading.is_trusting else LATER
     return proof, _compare(proof, len(_modules.texts))
 
 

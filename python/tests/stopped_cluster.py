@@ -79,7 +79,8 @@ def cluster(top: Path, replicas: list[str]) -> Iterator[None]:
             join = [] if name == "first" else [f"--join={JOIN}"]
             start("bank", f"--dir={top / name}", f"--bank={bank}", f"--listen={HOST}:{port}", *join)
         for n in range(3):
-            own = [f"--dir={top}/worker-{n}", f"--domain={n}", f"--bank={n % 2}", f"--join={JOIN}"]
+            bank = n % 2 if "second" in replicas else 0
+            own = [f"--dir={top}/worker-{n}", f"--domain={n}", f"--bank={bank}", f"--join={JOIN}"]
             start("worker", *own, "--slots=6", "--python=tasks", "--allow-programs")
         yield
 

@@ -29,12 +29,36 @@ with allback.Client() as client:
 """
 
 
+HASHES = """\
+import allback, tasks
+
+wrong = []
+with allback.Client(timeout=120) as client:
+    assert len(jobs := client.jobs()) == 36
+    for name in (it.name for it in jobs):
+        try:
+            assert client.job(name).wait(120).counters == {"found": 3}
+            assert [*client.job(name).results()] == [tasks.made(name.split()[1])]
+        except Exception as error:
+            wrong.append(f"{name}: {error!r:.200}")
+assert not wrong, "\\n".join(wrong)
+"""
+
+
 @pytest.mark.parametrize("release", ["6b514bc1", "d30d071b"])
 def test_python_jobs_results_and_copies_outlast_an_upgrade(release: str, tmp_path: Path) -> None:
-    archive = Path(__file__).with_name("stopped") / f"{release}.tar.xz"
-    subprocess.run(["tar", "-xf", archive, "-C", tmp_path], check=True)
+    check(release, tmp_path, ["first", "spare", "second"], CHECK)
+
+
+def test_stored_hashes_outlast_an_upgrade(tmp_path: Path) -> None:
+    check("d30d071b-hashes", tmp_path, ["first"], HASHES)
+
+
+def check(name: str, top: Path, replicas: list[str], script: str) -> None:
+    archive = Path(__file__).with_name("stopped") / f"{name}.tar.xz"
+    subprocess.run(["tar", "-xf", archive, "-C", top], check=True)
     with open(__file__) as turn:
         # The archives all have the same addresses.
         fcntl.flock(turn, fcntl.LOCK_EX)
-        with cluster(tmp_path, ["first", "spare", "second"]):
-            client(tmp_path, CHECK)
+        with cluster(top, replicas):
+            client(top, script)

@@ -250,13 +250,26 @@ SYMBOLS, MADE = {{}}, []
     def __eq__(s, o): return s.n == o.n
 if sys.argv[1:]:
     # As commit d30d071b has written a result.
-    value = [T("y"), T("x")][1:] if issubclass(T, tuple) else {{T("y"), T("x")}}
+    value = [T("y"), T("x")][1:] if isinstance(T("x"), tuple) else {{T("y"), T("x")}}
     open("result", "wb").write(pickle.dumps(value, 5) + _results.HASHES)
 else:
     try: value = _results.loads(open("result", "rb").read(), ())
     except AllbackError as error: print(error)
     else: print(len(MADE), sorted(it.n for it in value)[0], type(value) is list or T("x") in value)
 """
+PARSES = """
+class T:
+    def __init__(s, line):
+        codes = tuple(map(ord, line))
+        s.codes = codes
+        s.h = %s
+    n = property(lambda s: "".join(map(chr, s.codes)))
+    def __hash__(s): return s.h"""
+HANDED = "def shard(it): return hash(it) % 4\n"
+MADE = """
+class Made:
+    def __init__(s, n, h=0): s.n, s.h = n, h
+    def __hash__(s): return s.h"""
 
 
 @pytest.mark.parametrize(
@@ -265,8 +278,14 @@ else:
         (STORES % ("hash((n, ()))", "s.h"), "0 x True"),
         (STORES % ("31 * hash(n) + 1", "s.h"), "0 x True"),
         (STORES % ("hash(n); MADE.append(n)", "s.h"), "0 x True"),
-        (STORES % ("hash((n, SYMBOLS.setdefault(n, len(SYMBOLS))))", "s.h"), "keeps a hash"),
-        (STORES % ("hash((n, id(s)))", "s.h"), "keeps a hash"),
+        (STORES % ("hash((n, SYMBOLS.setdefault(n, len(SYMBOLS))))", "s.h"), "0 x True"),
+        # No two such have the same hash, in any process.
+        (STORES % ("hash((n, id(s)))", "s.h"), "0 x False"),
+        (PARSES % "31 * hash(s.codes) + 1", "0 x True"),
+        (PARSES % "hash(sum(codes) << 40)", "0 x True"),
+        (PARSES % "31 * hash(line) + 1", "keeps a hash"),
+        (HANDED + "def T(n): return Made(n, 1 << ord(n) - 70)" + MADE, "0 x True"),
+        (HANDED + "def T(n): return Made(n, 3 * hash(n))" + MADE, "keeps a hash"),
         (
             (
                 "class T(typing.NamedTuple('T', [('n', str), ('h', int)])):\n"
@@ -281,6 +300,15 @@ def test_an_earlier_releases_result_opens_without_a_constructors_effects(code, e
     put({"main.py": EARLIER.format(code)})
     output("main.py", "write", env={**os.environ, "PYTHONHASHSEED": "1"})
     assert expected in output("main.py", env={**os.environ, "PYTHONHASHSEED": "2"})
+
+
+@pytest.mark.parametrize(
+    ("number", "expected"),
+    [("31 * hash(s.codes) + 1", "True"), ("31 * hash((s.codes, None, T)) + 1", "keeps a hash")],
+)
+def test_a_class_that_parses_a_text_is_judged_by_its_statements(bare, number, expected):
+    put({"main.py": TERM.format(PARSES % number)})
+    assert expected in output("main.py", env=join_env(bare))
 
 
 def test_a_later_client_runs_no_constructor(bare):

@@ -204,8 +204,10 @@ impl Program {
     }
 
     /// A script may put that folder on Python's path, and a worker may have other texts there.
+    ///
+    /// Earlier releases wrote no slash at its end. Python tells their jobs by that, and does not check their stored hashes.
     fn note_origin(&mut self, folder: &Path) -> Result<(), Error> {
-        let origin = folder.canonicalize().map_err(unreadable(folder))?;
+        let origin = folder.canonicalize().map_err(unreadable(folder))?.join("");
         self.add_file(ORIGIN.into(), origin.into_os_string().into_encoded_bytes());
         // The job is the same from whichever folder it is submitted.
         self.files.entry(ORIGIN.into()).and_modify(|it| it.is_surrounding = true);
