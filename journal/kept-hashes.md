@@ -36,7 +36,7 @@ Otherwise a task fails, a variable is poison, and a client gets the object with 
 - **Which attribute is a stored hash** is read from the bytecode: those to which a statement passes what it has from `hash`, through variables and helpers, and those that a `__hash__` hands out. So a mask or a serial number is none. Numbers below 65,536 count only if both hold.
 - **Only a number that came with the pickle counts.** One that a `__setstate__` has made anew is another object, so no method has to be trusted.
 - **It fails closed.** `31 * hash(a) + hash(b)` cannot be worked out, so its class is asked, as below.
-- Jobs with plan 7 or an earlier one are not checked, since they may be running on such sound numbers.
+- A job that an earlier release has begun is not checked, since it may be running on such sound numbers.
 
 | option | why not |
 |---|---|
@@ -52,14 +52,33 @@ A number that neither method reads, or that is made by `id`, is a number like an
 
 ## What earlier releases have stored
 
-With that check alone, data of d30d071b with six kinds of term, each shipped, with `--program` and with `ship=False`, gave this: none of 18 sets in results opened, and 6 of 18 running jobs failed. Nothing marks a job of the last two kinds as old.
+With that check alone, data of d30d071b with six kinds of term, each shipped, with `--program` and with `ship=False`, gave this: none of 18 sets in results opened, and 6 of 18 running jobs failed.
 
-So where the number is no plain `hash`, a forked child reads the pickle again, and calls each class with the attributes. No effect of a constructor reaches the reader. It costs a fork for each pickle.
+So where the number is no plain `hash`, a forked child reads the pickle again, and calls each class with the attributes. If an equal object has the same number, it is sound. That holds for new jobs too, and costs a fork for each pickle.
+That left 3 sets and 2 jobs, with a class that takes a line of text and keeps its numbers. To take such a number as it is would also take a stale one.
 
-- If an equal object has the same number, it is sound. That holds for new jobs too.
-- In an earlier release's result, which lacks the script's mark, the child's number replaces the old one. It must be a plain `hash`, or the constructors must have changed no variable, which excludes a table of symbols. Two equal objects must agree on it, which excludes an identity.
+That data had not been kept. `python/tests/stopped_hashes.py` has six kinds again, now with a table of symbols and a mask of bits. Of its 18 finished jobs, 7 did not open. Of the 18 running ones, 4 failed, and 10 more gave results that did not open.
+**One set opened with wrong members:** `Vertices(mask=0)` was called without its mask, and the default replaced it. The wrong guess was that old data can be judged as new data is, if only the judge is good enough. Now all 36 open, by these rules:
 
-Now 15 sets open, and 2 jobs fail. [The rest](../known/programs/sound_stored_hash_is_refused.sh) have a class that takes a line of text and keeps its numbers. To take such a number as it is would also take a stale one.
+| rule | what needs it |
+|---|---|
+| A job that an earlier release has begun takes numbers as they are, and writes its results as that did. A shipped one has plan 7 or less. A new `--program` has a slash after its origin, which no digest covers. A new worker ends a first task's children in `+`, where it was `?`. | All 14 running jobs. |
+| In an earlier result, a number is judged only if it is seen to come from `hash` and to go into the object's own. | The mask. |
+| If its class gives another number there, and no plain `hash`, the reader calls the class itself, as d30d071b did. This replaced a search for the constructor's effects. A number too small for a hash replaces none. | The table of symbols. |
+| If the class cannot be called, the child runs the statements of its `__init__` one by one on the attributes, and passes over those that fail. The same number proves it sound. Another proves nothing, and is never used. New jobs have this too. | The line of text. |
+
+| option | why not |
+|---|---|
+| Read it again under its writer's secret | A result has only one hash of that, and a pickle's number is copied under any secret. |
+| Let the client mark a job with `ship=False` | A repeated `submit` compares those bytes, so no script could find its job again after the upgrade. |
+| Take an earlier number if the object has only numbers, as d30d071b did | `hash(line)` of a line that is not kept would be stale without a word. |
+
+[What is left](../known/programs/sound_stored_hash_is_refused.sh) is refused, and opens with a `__reduce__`:
+
+- An earlier result whose number comes from `hash` of something that the object does not keep. `Made(1, hash((2, 3)))` is sound and `Made(1, hash("x"))` is stale, but their classes are one, and their pickles differ only in a number that says nothing.
+- A job with `ship=False` counts as new if its first task runs after the upgrade, or if its client had no code for that task. Nothing in such a task tells its age.
+
+Without a plan, a job of 411e3a28 cannot be told from one of d30d071b, and so goes on unchecked too.
 
 The error's line was wrong at first: it passed `*args` as one argument, and handed a class its stale hash back. Either made another object without a word.
 

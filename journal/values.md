@@ -15,8 +15,24 @@ So the key of a poison is a subclass of `str` whose `==` fails the task, unless 
 | Guard every poison | Python does not specialise lookups in a dictionary with such a key: a recursive `fib` took 14% longer. Nearly every script has an unused `cluster`. So only names that the job's code may look up are guarded. |
 
 A loop over `values()` looks up no name, and one over the keys finds the very key, which is not compared. `isinstance` fails there, but `type(it) is Rule` was false, so a script that gathered its axioms from `globals()` had none.
-Now the key's `__hash__` fails the task too. If the job's code has `type` and such a loop, a dictionary with poison is lost whole, and so is a function that goes through the `globals()` of a module with poison.
-[The `vars` of a module or a class](../known/programs/type_in_a_loop_over_values.sh) remain. Words do not tell them from the `vars(self).items()` of any `__repr__`, and nearly every script has poison.
+Now the key's `__hash__` fails the task too, and a class's poison has such a key as well.
+
+### Loops
+
+We first judged loops by words: code with `type` and `values` lost each dictionary with poison, and each function with `globals`. That missed the `vars` of a module or a class, a helper that is handed the dictionary, `inspect.getmembers`, and the search for a name by `it is x`.
+The wrong guess was that words must tell *which* dictionary a loop has. Only the running loop knows that.
+
+So a job's process replaces `dict.values`, `items` and `popitem`. Each fails the task if its dictionary has poison under a guarded name. That covers modules, classes, instances and plain dictionaries alike, and their copies. A dictionary of which a view has travelled is lost whole.
+
+Words decide only whether to guard: if the job's code has a way to examine a value without asking it. Those are `type`, `id`, `is` with anything but a constant, and a pattern of a sequence or a mapping. A package's code is not searched for them.
+The methods stay as they are unless some name is guarded too, which an unused `cluster` is not. Otherwise `items()` takes 200 ns instead of 40, and 35 more for each further name.
+
+| option | why not |
+|---|---|
+| No stand-in in the dictionary | A loop would pass over the value without a word. |
+| Refuse by words | `vars(self).items()` in a `__repr__` looks like any other, and nearly every script has poison. |
+| Give those dictionaries a subclass | `type(vars(it)) is dict` would be false, copies would escape, and Python would not specialise the module's lookups. |
+| Fail every such loop | It stops each script that gathers its rules from `globals().items()` by their names, beside its `cluster`. |
 
 ## Views
 

@@ -133,7 +133,7 @@ def guard_loops() -> None:
     def guarded(usual: Callable[[Any], object]) -> Callable[[Any], object]:
         @functools.wraps(usual)
         def method(self: dict[Any, Any], /) -> object:
-            for name in dict.keys(self) & _names:
+            for name in filter(dict.keys(self).__contains__, _names):
                 it = dict.get(self, name)
                 if type(type(it)) is Kind and not _is_own(sys._getframe(1)):
                     fail(f"a loop would meet a value that is missing: {type(it)!r}. {LOOP}")

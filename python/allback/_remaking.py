@@ -84,7 +84,7 @@ def _again(it: object, stored: list[str]) -> dict[str, Any]:
 
     A class may parse a text that it does not keep. Each statement that needs that text fails, and is passed over.
     """
-    old, same = dict(attributes_of(it)), {}
+    old, same = dict(attributes_of(it)), dict[str, Any]()
     others = {name: value for name, value in old.items() if name not in stored}
     for method in (vars(base).get(name) for base in type(it).__mro__ for name in MAKERS):
         with suppress(Exception):

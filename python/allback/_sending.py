@@ -65,6 +65,7 @@ FINDS_BY_TEXT = FINDS_OWN_MODULE | FINDS_THE_SCRIPT
 FINDS_ATTRIBUTES = frozenset(["getattr", "vars", "__dict__", "attrgetter"])
 # Code with one of these can tell poison from its value, since Python asks no value for them.
 TELLS = frozenset(["type", "id", "is_", "is_not", _code.TESTS_IDENTITY])
+VIEWS = id(type({}.values())), id(type({}.items()))
 OTHER_HASHES = (
     "is made of hashes of texts, and the job keeps those of its first client. Make it at the top of a "
     "module, or in the `@allback.setup` of an `allback.Program`"
@@ -451,6 +452,11 @@ class _Receiver(pickle.Unpickler):
 
     def guard_parts(self, looked_up: Collection[str]) -> None:
         """Has a task fail where it looks up a mark: by its own name if it must use that, and otherwise by its variable's."""
+        # A loop over one that exists already asks its dictionary for nothing.
+        views = (
+            (it for it in self.memo.copy().values() if id(type(it)) in VIEWS) if self.marks else ()
+        )
+        shown = {*map(id, gc.get_referents(*views))}
         self.memo.clear()
         marks = self.marks
         values = tuple(it.value for it in marks.values())
@@ -459,7 +465,8 @@ class _Receiver(pickle.Unpickler):
         for holder in (it for it in holders if it is not values):
             named: dict[str, _Mark] = {}
             # Python hides an error that is raised as it looks into a class.
-            if type(holder) is dict and ("__module__" not in holder or "__name__" in holder):
+            is_plain = type(holder) is dict and id(holder) not in shown
+            if is_plain and ("__module__" not in holder or "__name__" in holder):
                 named = {
                     k: marks[id(v)] for k, v in holder.items() if id(v) in marks and type(k) is str
                 }

@@ -100,6 +100,12 @@ CASES = {
         "[k for k, it in globals().items() if type(it) is str and k.isupper()]",
         "a loop would meet",
     ),
+    "a loop over a view": (
+        DATABASE,
+        "ALL = {'db': connect()}; V = ALL.values()",
+        "[type(it) is sqlite3.Connection for it in V]",
+        "`main.V`",
+    ),
     "a loop over a class": (
         DATABASE,
         "Engine.db = connect()",
