@@ -12,8 +12,9 @@ import tempfile
 import time
 from pathlib import Path
 
-from allback._local import COMMAND
 from stopped_cluster import JOIN, client, cluster
+
+from allback._local import COMMAND
 
 TASKS = """\
 import os, time
