@@ -152,7 +152,7 @@ fn fail_a_program_s_disk(turn: &Turn) {
     let script = format!(
         "#!/bin/sh\necho allback 2 write\nwhile read -r _ id _; do\n\
          mkdir {once:?} 2>/dev/null && mount -o remount,ro {dir}\n\
-         touch note && echo $id done || echo $id 'error : cannot write'\ndone\n"
+         touch {dir}/note && echo $id done || echo $id 'error : cannot write'\ndone\n"
     );
     fs::write(&program, script).unwrap();
     let up = Up::new(turn, "--allow-programs --workers 1 --banks 1");
