@@ -20,8 +20,11 @@ and now confirms jobs with those spares behind a cut. After a power loss they ca
 
 **A change of one seat of three had the same hole.** It needs no word from the spare, so it ended though the spare had died. The leaver was released, and the bank was left with two disks.
 Now every replica remembers who has handed over which seat. That replica is released only once the seat's holder has saved the end of the change, and until then may succeed the holder in spite of its notice.
-To take such a change back inside joint consensus would need a new proof. To release nobody while any seat is silent would hold up spares too. A replica that starts from a later snapshot does not remember, and as leader releases as before.
+To take such a change back inside joint consensus would need a new proof. To release nobody while any seat is silent would hold up spares too.
+
+**That memory was first the process's own,** so a leader that had started from a later snapshot took the leaver for a spare, and released it. Now each change of configuration lists the hand-overs that are still open, and so every snapshot has them.
+A leader that merely knew that it might have missed one would have had to hold up every spare, and could not have given the seat back.
 
 **Cost.** A round trip more for a change of most seats. A spare that is silent for a second during one has to begin it again.
 
-**Tests.** `the_only_seat_stays_if_its_spare_fails_…` and the three after it in `crates/consensus/tests/notice.rs`, and `models/tests/take_back.rs`.
+**Tests.** `the_only_seat_stays_if_its_spare_fails_…` and the four after it in `crates/consensus/tests/notice.rs`, and `models/tests/take_back.rs`.

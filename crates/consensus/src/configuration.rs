@@ -1,6 +1,6 @@
 //! Who holds a bank's seats. Each change is a log entry that spells out the whole new state.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use allback_protocol::link::Address;
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,10 @@ pub struct Configuration {
     /// roll call gathers those of all who answer. A bank that was never restored has none.
     #[serde(default)]
     pub emblems: BTreeSet<u64>,
+    /// Which seat each of these had handed over, to a holder that was not yet known to have taken it. A leader that
+    /// starts from a snapshot has not seen those changes, and would otherwise release them as if they were spares.
+    #[serde(default)]
+    pub handed_over: BTreeMap<Id, usize>,
 }
 
 impl Configuration {

@@ -310,6 +310,29 @@ fn one_seat_of_several_goes_back_if_its_spare_fails_before_it_has_saved_the_end_
 }
 
 #[test]
+fn a_leader_that_starts_from_a_later_snapshot_knows_whose_seat_was_not_taken() {
+    for seed in 0..10 {
+        let mut cluster = healthy(seed, 3, 1);
+        cluster.keeps_tokens = true;
+        (cluster.machines[3].sync_time, cluster.machines[3].defers_writes) = (ms(300), true);
+        cluster.consensus(0).give_notice();
+        cluster.run_until(ms(5000), |it| it.machines[0].disk.saved.seats().len() > 3).unwrap();
+        cluster.power_off(3);
+        let has_only_the_end = |c: &Cluster, n: usize| {
+            let snapshot = c.machines[n].disk.saved.snapshot.clone();
+            Saved { snapshot, ..Saved::default() }.seats() == [3, 1, 2].map(address)
+        };
+        cluster.run_until(ms(2500), |it| (1..3).all(|n| has_only_the_end(it, n))).unwrap();
+        (1..3).for_each(|n| cluster.kill(n));
+        (1..3).for_each(|n| cluster.start(n));
+        assert_eq!(take_away_next(&mut cluster, ms(30_000)), None, "seed {seed}");
+        assert_eq!(holders(&cluster), [0, 1, 2], "seed {seed}");
+        cluster.start(3);
+        dismiss(&mut cluster, &[0], ms(10_000));
+    }
+}
+
+#[test]
 fn the_old_seats_stay_if_the_spares_for_most_of_them_die_during_the_change() {
     let mut taken_back = 0;
     for seed in 0..100 {

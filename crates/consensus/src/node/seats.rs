@@ -131,6 +131,7 @@ impl Consensus {
         }
         let holders = configuration.outgoing.iter().zip(&configuration.voters).enumerate();
         let moved = holders.filter(|(_, (former, new))| former.address != new.address);
+        self.seats.handed_over.clone_from(&configuration.handed_over);
         self.seats.handed_over.extend(moved.map(|(seat, (former, _))| (former.id, seat)));
         self.configuration = configuration;
         self.seats.changed_at = self.applied.index;
@@ -188,8 +189,9 @@ impl Consensus {
             return;
         }
         self.probe_spares();
-        let (next, _) = self.next_configuration();
+        let (mut next, _) = self.next_configuration();
         if next != self.configuration && next.is_valid() {
+            next.handed_over.clone_from(&self.seats.handed_over);
             let addresses = |side: &[Replica]| side.iter().map(|r| r.address.clone()).collect();
             let [voters, learners]: [Vec<_>; 2] =
                 [&next.voters, &next.learners].map(|s| addresses(s));

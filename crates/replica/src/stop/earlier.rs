@@ -51,8 +51,9 @@ impl From<OldReport> for Report {
             OldStage::Saving => Stage::Saving,
             OldStage::Saved { position, lineage, roll_call, seats } => {
                 let seats = seats.map(|all| Vec::from_iter(all.into_iter().map(|seat| (seat, ""))));
-                let emblems = Vec::<u64>::new();
-                let barrier = codec::encode(&(position, lineage, roll_call, seats, emblems));
+                // Its emblems, and the seats that were handed over.
+                let later_lists: [Vec<u64>; 2] = Default::default();
+                let barrier = codec::encode(&(position, lineage, roll_call, seats, later_lists));
                 Stage::Saved(codec::decode(&barrier).expect("a barrier is encoded so"))
             }
         };
