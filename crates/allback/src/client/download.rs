@@ -1,10 +1,12 @@
 //! Writes a job's results and their tables to a folder.
 //!
 //! All of it is made in a folder beside its place, and moves there only once it is whole and on disk.
+//! That takes three renames. A note says what they move, so that the next download can undo those of one that was killed.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, BufWriter, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::thread;
 
@@ -25,6 +27,8 @@ const INDEX: &str = "tables.jsonl";
 const RESULTS: &str = "results.jsonl";
 /// Where those are until then.
 const PARTIAL: &str = "download.partial";
+/// The note in there, with the [`stamp`] of each that moves ahead of the results.
+const MOVING: &str = "moving";
 /// Syncs that wait together share their flushes of the disk.
 const SYNCS_AT_ONCE: usize = 32;
 
@@ -114,8 +118,8 @@ struct Folder {
 
 impl Folder {
     fn check(dir: &Path) -> io::Result<()> {
-        let exists = |name: &&str| dir.join(name).symlink_metadata().is_ok();
-        if let Some(name) = [RESULTS, INDEX, TABLES].into_iter().find(exists) {
+        let is_taken = |name: &&str| stamp(&dir.join(name)).is_ok() && !is_left_over(dir, name);
+        if let Some(name) = [RESULTS, INDEX, TABLES].into_iter().find(is_taken) {
             let text = format!("it has `{name}` already: remove that, or choose another folder");
             return Err(io::Error::new(ErrorKind::AlreadyExists, text));
         }
@@ -132,10 +136,8 @@ impl Folder {
             return Err(io::Error::new(ErrorKind::ResourceBusy, "another download writes to it"));
         }
         Folder::check(dir)?;
+        clear_away(dir)?;
         let partial = dir.join(PARTIAL);
-        if partial.exists() {
-            fs::remove_dir_all(&partial)?;
-        }
         fs::create_dir_all(partial.join(TABLES))?;
         let create = |name| File::create(being_written(&partial, name)).map(BufWriter::new);
         let (results, index, written) = (create(RESULTS)?, create(INDEX)?, Downloaded::default());
@@ -162,24 +164,60 @@ impl Folder {
     }
 
     fn finish(mut self) -> io::Result<Downloaded> {
+        for (from, name) in self.seal()? {
+            fs::rename(from, self.dir.join(name))?;
+            self.lock.sync_all()?;
+        }
+        Ok(self.written)
+    }
+
+    /// Puts all on disk, and gives the renames that are left.
+    fn seal(&mut self) -> io::Result<[(PathBuf, &'static str); 3]> {
         for list in [&mut self.results, &mut self.index] {
             list.flush()?;
             list.get_ref().sync_all()?;
         }
-        sync_files_in(&self.partial.join(TABLES))?;
-        fs::rename(self.partial.join(TABLES), self.dir.join(TABLES))?;
-        for name in [INDEX, RESULTS] {
-            fs::rename(being_written(&self.partial, name), self.dir.join(name))?;
-            self.lock.sync_all()?;
-        }
-        Ok(self.written)
+        let [index, results] = [INDEX, RESULTS].map(|name| being_written(&self.partial, name));
+        let tables = self.partial.join(TABLES);
+        sync_files_in(&tables)?;
+        let mut note = File::create(self.partial.join(MOVING))?;
+        writeln!(note, "{}\n{}", stamp(&tables)?, stamp(&index)?)?;
+        note.sync_all()?;
+        File::open(&self.partial)?.sync_all()?;
+        self.lock.sync_all()?;
+        Ok([(tables, TABLES), (index, INDEX), (results, RESULTS)])
     }
 }
 
 impl Drop for Folder {
     fn drop(&mut self) {
-        let _ = fs::remove_dir_all(&self.partial);
+        let _ = clear_away(&self.dir);
     }
+}
+
+/// Removes all that a download has made in `dir`, except what one has finished.
+fn clear_away(dir: &Path) -> io::Result<()> {
+    let partial = dir.join(PARTIAL);
+    for name in [INDEX, TABLES].into_iter().filter(|name| is_left_over(dir, name)) {
+        // To remove it in its place would change its stamp, and a kill could leave the rest there.
+        fs::rename(dir.join(name), partial.join(name))?;
+        File::open(dir)?.sync_all()?;
+    }
+    if partial.exists() { fs::remove_dir_all(partial) } else { Ok(()) }
+}
+
+/// Whether a download that did not finish has moved `name` into `dir`, and nobody has changed or replaced it since.
+fn is_left_over(dir: &Path, name: &str) -> bool {
+    let (partial, own) = (dir.join(PARTIAL), stamp(&dir.join(name)));
+    let note = fs::read_to_string(partial.join(MOVING)).unwrap_or_default();
+    being_written(&partial, RESULTS).exists()
+        && own.is_ok_and(|own| note.lines().any(|line| line == own))
+}
+
+/// It outlasts a rename. An inode's number alone would also fit a file that has been made in the place of this one.
+fn stamp(path: &Path) -> io::Result<String> {
+    let file = path.symlink_metadata()?;
+    Ok(format!("{} {}.{}", file.ino(), file.mtime(), file.mtime_nsec()))
 }
 
 /// A power loss could otherwise leave a table short. Syncing the whole file system would wait for everybody's writes.
@@ -202,4 +240,47 @@ fn sync_files_in(folder: &Path) -> io::Result<()> {
 
 fn being_written(folder: &Path, name: &str) -> PathBuf {
     folder.join(format!("{name}.partial"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A download with one table, which is killed after so many of its renames.
+    fn killed_after(renames: usize) -> tempfile::TempDir {
+        let dir = tempfile::tempdir().unwrap();
+        let mut folder = Folder::begin(dir.path()).unwrap();
+        fs::write(folder.partial.join(TABLES).join("old"), "").unwrap();
+        for (from, name) in folder.seal().unwrap().into_iter().take(renames) {
+            fs::rename(from, dir.path().join(name)).unwrap();
+        }
+        folder.lock.unlock().unwrap();
+        std::mem::forget(folder);
+        dir
+    }
+
+    #[test]
+    fn a_repeat_takes_the_folder_of_one_that_was_killed_between_its_renames() {
+        for renames in 0..3 {
+            let dir = killed_after(renames);
+            Folder::check(dir.path()).unwrap();
+            Folder::begin(dir.path()).unwrap().finish().unwrap();
+            assert_eq!(fs::read_dir(&dir).unwrap().count(), 3);
+            assert_eq!(fs::read_dir(dir.path().join(TABLES)).unwrap().count(), 0);
+        }
+    }
+
+    #[test]
+    fn what_is_finished_or_has_been_changed_since_a_kill_stays() {
+        let dir = killed_after(3);
+        fs::remove_file(dir.path().join(RESULTS)).unwrap();
+        assert!(Folder::begin(dir.path()).is_err() && dir.path().join("tables/old").exists());
+
+        let dir = killed_after(2);
+        let mine = dir.path().join("tables/mine");
+        // The file system's clock has to tick.
+        thread::sleep(std::time::Duration::from_millis(20));
+        fs::write(&mine, "").unwrap();
+        assert!(Folder::begin(dir.path()).is_err() && mine.exists());
+    }
 }
