@@ -59,7 +59,7 @@ pub(super) unsafe fn start(name: &CStr, keep: &[RawFd], work: impl FnOnce()) -> 
 }
 
 /// Visits the entries of a folder in `/proc` that are numbers, each with the folder's own descriptor.
-pub(super) fn for_each_number(folder: &CStr, mut visit: impl FnMut(i32, RawFd)) {
+pub(crate) fn for_each_number(folder: &CStr, mut visit: impl FnMut(i32, RawFd)) {
     let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
     let Ok(folder) = rustix::fs::open(folder, flags, Mode::empty()) else { return };
     let mut buffer = [MaybeUninit::uninit(); 8192];

@@ -9,6 +9,7 @@ mod zombies;
 
 pub use self::brood::Brood;
 pub(crate) use self::brood::end_broods_before;
+pub(crate) use self::companion::for_each_number;
 pub use self::memory::family_memory;
 pub(crate) use self::relay::relay_output;
 pub use self::zombies::reap_orphans;

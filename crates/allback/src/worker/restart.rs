@@ -114,7 +114,6 @@ pub(super) fn replace_process(
         command.current_dir(held.as_deref().unwrap_or("."));
     }
     command.env(POST, serde_json::json!([std::process::id(), post]).to_string());
-    super::signals::hold_for_restart();
     // SAFETY: none of these calls touches memory.
     unsafe {
         crate::process::end_broods_before(&mut command);
@@ -126,5 +125,6 @@ pub(super) fn replace_process(
             std::thread::sleep(Duration::from_millis(1));
         }
     }
+    super::signals::hold_through(&mut command);
     command.exec()
 }

@@ -2,14 +2,20 @@
 //!
 //! A new program has no handlers, so a signal would kill it before it had handed over its tables. But a signal that
 //! is blocked stays pending through an `exec`. So they are blocked from before it until there are handlers again.
+//!
+//! A block holds for one thread only, and the `exec` could end another just as that has caught a signal. So all the
+//! others are halted first, each once it has noted what it has caught.
 
 use std::ffi::c_int;
 use std::io;
-use std::mem::MaybeUninit;
+use std::mem::{self, MaybeUninit};
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::sync::Once;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicI32};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
+use std::{ptr, thread};
 
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -17,11 +23,13 @@ const NUMBERS: [c_int; 2] = [libc::SIGTERM, libc::SIGINT];
 /// Signals within this time are one. A service manager signals a whole group of processes, of which
 /// the worker's parent may pass its own on.
 const ECHO: Duration = Duration::from_secs(1);
+/// How long threads get to halt. One that blocks every signal never does, and catches none either.
+const HALT_WITHIN: Duration = Duration::from_secs(5);
 
 /// Whether a signal has come that [`Signals::next`] has yet to return for.
 static IS_UNHEARD: AtomicBool = AtomicBool::new(false);
-/// The thread that is about to replace the process, or 0.
-static SURVIVOR: AtomicI32 = AtomicI32::new(0);
+/// How many threads stand in [`halt`].
+static HALTED: AtomicUsize = AtomicUsize::new(0);
 
 pub(super) struct Signals {
     streams: [Signal; 2],
@@ -61,12 +69,52 @@ impl Signals {
     }
 }
 
-/// Keeps an unheard signal, and any that comes from now on, for the program that this thread is about to execute.
-pub(super) fn hold_for_restart() {
-    mask(libc::SIG_BLOCK);
-    SURVIVOR.store(rustix::thread::gettid().as_raw_pid(), SeqCst);
-    if IS_UNHEARD.load(SeqCst) {
-        note();
+/// Has `command` keep an unheard signal, and any that comes later, for the program that it executes.
+pub(super) fn hold_through(command: &mut Command) {
+    let hold = || {
+        mask(libc::SIG_BLOCK);
+        halt_other_threads();
+        if IS_UNHEARD.load(SeqCst) {
+            signal_hook::low_level::raise(libc::SIGTERM)?;
+        }
+        Ok(())
+    };
+    // SAFETY: it takes no lock and allocates nothing. Nor does the rest of the `exec`, so halted threads cannot block that.
+    unsafe { command.pre_exec(hold) };
+}
+
+fn halt_other_threads() {
+    // The next is the brake's.
+    let signal = libc::SIGRTMAX() - 4;
+    change_action(signal, |action| {
+        (action.sa_sigaction, action.sa_flags) = (halt as *const () as usize, libc::SA_RESTART);
+    });
+    let (own, began) = (rustix::thread::gettid().as_raw_pid(), Instant::now());
+    while began.elapsed() < HALT_WITHIN {
+        // Those that had halted before the listing neither end during it, nor start a thread that it misses.
+        let (halted, mut listed) = (HALTED.load(SeqCst), 0);
+        crate::process::for_each_number(c"/proc/self/task", |thread, _| {
+            if thread != own {
+                listed += 1;
+                // SAFETY: neither call touches memory.
+                unsafe { libc::syscall(libc::SYS_tgkill, libc::getpid(), thread, signal) };
+            }
+        });
+        if listed <= halted {
+            return;
+        }
+        // Each round queues a signal for every thread, so they must be few.
+        thread::sleep(began.elapsed().max(Duration::from_millis(1)));
+    }
+}
+
+/// It returns only if the `exec` has failed, since the report of that may need a lock which this thread holds.
+extern "C" fn halt(_: c_int) {
+    static IS_OVER: AtomicBool = AtomicBool::new(false);
+    if !IS_OVER.load(SeqCst) {
+        HALTED.fetch_add(1, SeqCst);
+        thread::sleep(4 * HALT_WITHIN);
+        IS_OVER.store(true, SeqCst);
     }
 }
 
@@ -87,18 +135,23 @@ fn note_from_now_on() {
     static ONCE: Once = Once::new();
     ONCE.call_once(|| {
         for number in NUMBERS {
-            // SAFETY: `note` uses only atomics and system calls.
+            let note = || IS_UNHEARD.store(true, SeqCst);
+            // SAFETY: `note` uses only an atomic.
             unsafe { signal_hook::low_level::register(number, note) }.expect("both can be caught");
+            change_action(number, |_| {});
         }
     });
 }
 
-/// The other threads still take signals, and what they note ends with them. So they pass each to the survivor.
-fn note() {
-    IS_UNHEARD.store(true, SeqCst);
-    if let thread @ 1.. = SURVIVOR.load(SeqCst) {
-        // SAFETY: neither call touches memory.
-        unsafe { libc::syscall(libc::SYS_tgkill, libc::getpid(), thread, libc::SIGTERM) };
+/// Also has the handler run to its end before its thread takes any other signal.
+fn change_action(signal: c_int, change: fn(&mut libc::sigaction)) {
+    // SAFETY: all zeros is a valid `sigaction`, and the calls write only to that local.
+    unsafe {
+        let mut action: libc::sigaction = mem::zeroed();
+        libc::sigaction(signal, ptr::null(), &mut action);
+        change(&mut action);
+        libc::sigfillset(&mut action.sa_mask);
+        libc::sigaction(signal, &action, ptr::null_mut());
     }
 }
 
@@ -111,6 +164,6 @@ fn mask(how: c_int) {
         for number in NUMBERS {
             libc::sigaddset(set.as_mut_ptr(), number);
         }
-        libc::pthread_sigmask(how, set.as_ptr(), std::ptr::null_mut());
+        libc::pthread_sigmask(how, set.as_ptr(), ptr::null_mut());
     }
 }

@@ -3,8 +3,12 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use allback::{Client, TableRef, Worker};
 
@@ -160,6 +164,45 @@ fn slow_starter() {
         eventually("it may start", || !hold.exists());
     }
     crate::tasks::work(Worker::new().task::<Timed>());
+}
+
+#[test]
+fn a_signal_that_another_thread_catches_just_before_a_restart_is_not_lost() {
+    let turn = Turn::take();
+    let Fleet { up, client, .. } = &Fleet::new(&turn, "--banks 1 --replicas 1");
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    command.args(["--exact", "leaving::slow_catcher", "--ignored"]).env("SLOW_CATCHER", "");
+    let mut worker =
+        Process::start(command.env("ALLBACK_JOIN", &up.join).env("ALLBACK_STOP_TIMEOUT", "200ms"));
+    client.submit("stuck", &Timed::Within(50, vec![Timed::Forever])).unwrap();
+    eventually("the worker has ended", || !worker.is_running());
+    assert_eq!(worker.finish().code, Some(0));
+}
+
+/// It gets SIGTERM just before it restarts, and the thread that catches it is held up as if it had lost its core.
+#[test]
+#[ignore = "not a test, but the worker of one"]
+fn slow_catcher() {
+    static IS_CAUGHT: AtomicBool = AtomicBool::new(false);
+    if std::env::var_os("SLOW_CATCHER").is_none() {
+        return;
+    }
+    let dawdle = || {
+        IS_CAUGHT.store(true, SeqCst);
+        std::thread::sleep(Duration::from_millis(500));
+    };
+    let signal_itself = || {
+        signal(std::process::id(), libc::SIGTERM);
+        eventually("it is caught", || IS_CAUGHT.load(SeqCst));
+        Ok(())
+    };
+    let mut again = Command::new(std::env::current_exe().unwrap());
+    // SAFETY: the handler only stores and sleeps, and no fork comes before this `exec`.
+    unsafe {
+        signal_hook::low_level::register(libc::SIGTERM, dawdle).unwrap();
+        again.args(std::env::args().skip(1)).pre_exec(signal_itself);
+    }
+    crate::tasks::work(Worker::new().task::<Timed>().restart_with(again));
 }
 
 #[test]
