@@ -43,7 +43,6 @@ class Use(NamedTuple):
     owners: tuple[str, ...]
     # Whether its function has a decorator, which may have handed that to anyone.
     is_decorated: bool
-    keywords: tuple[str, ...]
 
     def __str__(self) -> str:
         return shown(self.name, self.steps)
@@ -93,9 +92,9 @@ def uses(text: str | bytes) -> list[Use]:
     # Two functions may import different things under one name.
     origins: set[tuple[str, str]] = set()
     aliases: dict[tuple[tuple[str, ...], str], list[Chain]] = {}
-    found: list[tuple[Chain, Kind, int, _Where, tuple[str, ...]]] = []
-    unread: list[tuple[ast.AST, _Where, Kind, tuple[str, ...]]] = [(tree, _Where(), "read", ())]
-    for node, where, kind, keywords in unread:
+    found: list[tuple[Chain, Kind, int, _Where]] = []
+    unread: list[tuple[ast.AST, _Where, Kind]] = [(tree, _Where(), "read")]
+    for node, where, kind in unread:
         inner: list[tuple[ast.AST, Kind]] = [(it, "read") for it in ast.iter_child_nodes(node)]
         line = getattr(node, "lineno", 0)
         match node:
@@ -105,7 +104,7 @@ def uses(text: str | bytes) -> list[Use]:
                 if isinstance(node.ctx, ast.Del):
                     # No value shows what it has done.
                     chain = chain[0], (*chain[1], ("?", None))
-                found.append((chain, kind, line, where, keywords))
+                found.append((chain, kind, line, where))
                 inner = [(it, "read") for it in parts]
             case ast.Import(names):
                 origins |= {(it.asname or it.name, it.name) for it in names}
@@ -114,9 +113,9 @@ def uses(text: str | bytes) -> list[Use]:
                 origins |= {(it.asname or it.name, f"{module}.{it.name}") for it in names}
             case ast.Call(function, given):
                 spelt = [*_spelt_in(node)]
-                found += ((*it, line, where, ()) for it in spelt)
+                found += ((*it, line, where) for it in spelt)
                 how: Kind = "read" if getattr(function, "id", "") in READERS else "given"
-                unread.append((function, where, "call", tuple(f"{k.arg}=" for k in node.keywords)))
+                unread.append((function, where, "call"))
                 inner = [(it, how) for it in [*given, *(it.value for it in node.keywords)]]
                 inner += ((it, "read") for it in _code_in(node))
                 # It is known what becomes of a holder whose attribute is spelt.
@@ -132,13 +131,13 @@ def uses(text: str | bytes) -> list[Use]:
                 # A function that is made as code runs is as good as called by that.
                 own = own if where.is_at_top or not where.owners else where
                 body = own._replace(locals=_locals_of(node))
-                unread += ((it, body, "read", ()) for it in node.body)
-                unread += ((it, own, "read", ()) for it in node.args.defaults)
-                unread += ((it, where, "call", ()) for it in node.decorator_list)
+                unread += ((it, body, "read") for it in node.body)
+                unread += ((it, own, "read") for it in node.args.defaults)
+                unread += ((it, where, "call") for it in node.decorator_list)
                 inner = []
             case ast.ClassDef(name) if where.is_at_top or not where.owners:
                 own = where._replace(cls=name, owners=(name,) * where.is_at_top)
-                unread += ((it, own, "read", ()) for it in node.body)
+                unread += ((it, own, "read") for it in node.body)
                 inner = [(it, "read") for it in [*node.bases, *node.decorator_list]]
             case ast.Lambda():
                 where = where._replace(is_at_top=False)
@@ -150,22 +149,39 @@ def uses(text: str | bytes) -> list[Use]:
                 where = _filling(target, where)
             case ast.Expr(ast.Call(ast.Attribute(holder))):
                 where = _filling(holder, where)
-        unread += ((it, where, how, ()) for it, how in inner)
+        unread += ((it, where, how) for it, how in inner)
     imported: dict[str, list[str]] = {}
     for name, origin in sorted(origins):
         imported.setdefault(name, []).append(origin)
     return [
-        Use(name, (*way, *steps), kind, origin, line, *where[:3], keywords)
-        for (own_name, steps), kind, line, where, keywords in found
+        Use(name, (*way, *steps), kind, origin, line, *where[:3])
+        for (own_name, steps), kind, line, where in found
         for start, way in [(own_name, ()), *aliases.get((where.owners, own_name), ())]
         for name in ["" if start in where.locals else start]
         for origin in imported.get(name, [name * (kind == "patch")])
     ]
 
 
+@functools.lru_cache(1 << 12)
+def by_word(text: str | bytes) -> dict[object, list[Use]]:
+    """Its uses by their last names, and by those of what it has imported for them."""
+    found: dict[object, list[Use]] = {}
+    for it in uses(text):
+        for word in {it.last, it.origin.rpartition(".")[2]}:
+            found.setdefault(word, []).append(it)
+    return found
+
+
+@functools.lru_cache(1 << 12)
+def stores(text: str | bytes) -> list[Use]:
+    """Its assignments whose targets are written out."""
+    found = (it for it in uses(text) if it.kind == "store")
+    return [it for it in found if all(kind != "?" for kind, _ in it.steps)]
+
+
 def variables_set(text: str | bytes) -> Iterator[tuple[str, bool]]:
     """The variables of the environment that it may set, and whether its import does so."""
-    for it in uses(text):
+    for it in uses(text) if "environ" in os.fsdecode(text) else ():
         match (".", it.name), *it.steps:
             case *_, (".", "environ"), ("[", str(name)) if it.kind in ("store", "update"):
                 yield name, it.is_at_top

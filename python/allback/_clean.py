@@ -10,35 +10,53 @@ import subprocess
 import sys
 import tempfile
 import traceback
+from collections.abc import Callable, Iterable, Sequence
+from typing import NamedTuple
 
-from . import _copy, _hashes, _job, _modules, _native
+from . import _copy, _hashes, _job, _modules, _native, _package_state, _settings
 from ._variables import Variables
 from .errors import AllbackError
 
 START = "import sys; sys.path += sys.argv[2:]; from allback._clean import main; main()"
 REMEMBERED = 8
 
-_known: dict[object, dict[str, bytes]] = {}
+
+class Clean(NamedTuple):
+    variables: dict[str, bytes]
+    packages: _package_state.Digests
 
 
-def digests(
+_known: dict[object, Clean] = {}
+
+
+def digests(imports: _modules.Imports, files: str) -> dict[str, bytes]:
+    """Those of the variables, for a job that is not shipped."""
+    return of(imports, files).variables
+
+
+def of(
     imports: _modules.Imports,
     files: str,
     shipped: tuple[_native.Program, str] | None = None,
     turn: int = 0,
-) -> dict[str, bytes]:
-    """They are remembered while the digest of the `files` stays. Each `turn` has an import of its own.
+    used: Callable[[], Iterable[str]] = tuple,
+    settings: Sequence[_settings.Setting] | None = None,
+) -> Clean:
+    """It is remembered while the digest of the `files` stays. Each `turn` has an import of its own.
 
-    A job that is `shipped` has a program, and the folder in which that runs.
+    A job that is `shipped` has a program, and the folder in which that runs. The `used` packages are
+    digested too. Only an import that is given the `settings` is made anew for other packages or modules.
     """
     program, start = shipped or (None, "")
-    request = [vars(imports), os.environ.get("PYTHONHASHSEED"), start]
+    request: list[object] = [vars(imports), os.environ.get("PYTHONHASHSEED"), start]
     # A module that is reloaded gets a new one, and may have read anything.
     specs = tuple(id(vars(sys.modules[name]).get("__spec__")) for name in imports.files)
+    names = [name for it in _package_state.modules().values() for name in it] if shipped else []
+    request += [] if settings is None else [names, sorted(used()), repr(settings)]
     key = json.dumps(request), files, turn, specs, os.getcwd(), tuple(os.environ.items())
 
-    def run(copy: str) -> dict[str, bytes]:
-        return run_import(imports, start, copy, _hashes.secret())
+    def run(copy: str) -> Clean:
+        return _run(imports, start, copy, _hashes.secret(), (names, sorted(used())), settings or [])
 
     if (found := _known.pop(key, None)) is None:
         found = program.in_trial(start, run) if program else run("")
@@ -50,7 +68,19 @@ def digests(
 
 def run_import(imports: _modules.Imports, start: str, copy: str, secret: bytes) -> dict[str, bytes]:
     """In a process that hashes texts by this `secret`."""
-    request = json.dumps([vars(imports), os.environ.get("PYTHONHASHSEED"), start, copy])
+    return _run(imports, start, copy, secret, ([], []), []).variables
+
+
+def _run(
+    imports: _modules.Imports,
+    start: str,
+    copy: str,
+    secret: bytes,
+    modules_and_used: tuple[list[str], list[str]],
+    settings: Sequence[_settings.Setting],
+) -> Clean:
+    packages = *modules_and_used, pickle.dumps(settings).hex()
+    request = json.dumps([vars(imports), os.environ.get("PYTHONHASHSEED"), start, copy, *packages])
     # Files and no pipes, since an import may start a process that stays.
     with (
         tempfile.TemporaryFile() as file,
@@ -76,16 +106,17 @@ def run_import(imports: _modules.Imports, start: str, copy: str, secret: bytes) 
                 "each of a job's processes imports your modules, and that fails:\n"
                 + (errors.read().replace(copy, "")[-3000:] or f"exit status {ended.returncode}")
             )
-    return dict(pickle.loads(answer))
+    return Clean(*pickle.loads(answer))
 
 
 def main() -> None:
     try:
         with open(int(sys.argv[1]), "r+b") as file:
             file.seek(0)
-            fields, seed, start, copy = json.load(file)
+            fields, seed, start, copy, modules, used, settings = json.load(file)
             _hashes.tidy_environment(seed)
             imports = _modules.Imports(**fields)
+            _package_state.note_originals()
             if copy:
                 _job.import_in(copy, start, imports, {})
             else:
@@ -95,8 +126,10 @@ def main() -> None:
             variables.digest(
                 key for key, it in variables.all.items() if it.module not in imports.typed_in
             )
+            _settings.restore(pickle.loads(bytes.fromhex(settings)))
+            packages = _package_state.after_importing(modules, used) if used else {}
             file.seek(0)
-            pickle.dump(variables.digests, file)
+            pickle.dump((variables.digests, packages), file)
     except BaseException:  # noqa: BLE001
         traceback.print_exc()
         os._exit(1)

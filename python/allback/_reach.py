@@ -69,11 +69,11 @@ def since_imports(variables: Variables) -> list[Run]:
         for use, module in (unread := [*uses]):
             if is_clients and use.line > ends.get((module, use.owners), use.line):
                 continue
-            if (alike := (module, *use[:4], use.keywords)) in met:
+            if (alike := (module, *use[:4])) in met:
                 continue
             met.add(alike)
             if (key := alike[:3] + (use.origin,)) not in leads:
-                run = Run(use, module, _way(use, module))
+                run = Run(use, module, way(use, module))
                 leads[key] = run, {*_names(run, variables)}
             run, names = leads[key]
             runs.append(Run(use, module, run.way))
@@ -87,7 +87,7 @@ def since_imports(variables: Variables) -> list[Run]:
     of_tasks = [it for name in tasks for it in owned.get(name, ())]
     # A function that an import passes on, as in `register(step)`, is as good as decorated.
     passed = (it for it in at_import if it[0].kind == "given" and not it[0].owners)
-    passed_on = [it for it in passed if _is_own_function(_way(*it)[-1][1], variables)]
+    passed_on = [it for it in passed if _is_own_function(way(*it)[-1][1], variables)]
     in_functions = [it for uses in owned.values() for it in uses if not it[0].is_at_top]
     decorated = [it for it in in_functions if it[0].is_decorated and tasks.isdisjoint(it[0].owners)]
     by_tasks = functools.cache(lambda: follow(of_tasks, False)[1] | tasks)
@@ -138,17 +138,17 @@ def _is_own_function(it: object, variables: Variables) -> bool:
     return type(it) is FunctionType and it.__module__ in variables.parts.own
 
 
-def _way(use: Use, module: str) -> list[tuple[Any, Any]]:
+def way(use: Use, module: str) -> list[tuple[Any, Any]]:
     """It runs no code, neither a property nor a lazy import."""
     it, steps = use.start(_modules.variables(sys.modules[module]))
-    way = [(use.origin.rpartition(".")[2] if len(steps) == len(use.steps) else "", it)]
+    found = [(use.origin.rpartition(".")[2] if len(steps) == len(use.steps) else "", it)]
     for kind, key in steps:
         if kind == "." and it is not ABSENT:
             it = inspect.getattr_static(it, key, ABSENT)
         else:
             it = it.get(key, ABSENT) if kind == "[" and type(it) is dict else ABSENT
-        way.append((key, it))
-    return way
+        found.append((key, it))
+    return found
 
 
 def _names(run: Run, variables: Variables) -> Iterator[str]:

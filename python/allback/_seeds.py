@@ -13,9 +13,13 @@ from . import _modules, _poison
 # The modules that have a generator, and its state.
 GENERATORS: dict[str, Callable[[Any], tuple[int, ...]]] = {
     "random": lambda it: it.getstate()[1],
-    "numpy.random": lambda it: (*(state := it.get_state())[1].tolist(), state[2]),
+    "numpy.random": lambda it: (
+        *map(int, (state := it.get_state(legacy=False)["state"]).get("key", ())),
+        state.get("pos"),
+    ),
+    "sympy.core.random": lambda it: it.rng.getstate()[1],
 }
-SETTERS = "seed", "setstate", "set_state"
+SETTERS = "seed", "setstate", "set_state", "set_bit_generator"
 
 # In a job's process: the state of each generator that lacks its client's seed.
 unseeded: dict[str, tuple[int, ...]] = {}

@@ -1,8 +1,7 @@
 """What a client has set inside packages, such as `mp.dps = 40`. A job's processes get the same values.
 
-Packages change their own state all the time, so a comparison cannot tell a setting from a cache. A setting is
-what the user's code assigns, or what a well-known package gives to a getter. `_effects` refuses a job that
-may need any other state.
+A setting is what the user's code assigns, or what a well-known package gives to a getter. `_effects` refuses
+a job that may need any other state.
 """
 
 from __future__ import annotations
@@ -187,10 +186,9 @@ def _assigned(variables: Variables, words: set[str]) -> Iterator[tuple[_assignme
         space = _modules.variables(sys.modules[module])
         staying = tuple(f"{it}." for it in variables.imports.stays_behind.get(module, ()))
         is_imported = module in variables.imports.files
-        for use in _assignments.uses(text):
+        for use in _assignments.stores(text):
             is_imports = is_imported and use.is_at_top
-            is_spelt = all(kind != "?" for kind, _ in use.steps)
-            if use.kind != "store" or not is_spelt or f"{use}.".startswith(staying):
+            if f"{use}.".startswith(staying):
                 continue
             # The statement may never have run, or its name may be a local variable's.
             with suppress(Exception):

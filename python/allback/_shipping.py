@@ -12,11 +12,11 @@ import pickle
 import sys
 import zipfile
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from itertools import chain
 from pathlib import Path
-from types import FunctionType
+from types import FunctionType, ModuleType
 from typing import TYPE_CHECKING, NamedTuple
 
 from . import (
@@ -32,10 +32,10 @@ from . import (
     _known,
     _lookups,
     _native,
+    _package_state,
     _packages,
     _paths,
     _pickling,
-    _reach,
     _settings,
     _unshipped,
 )
@@ -52,6 +52,7 @@ if TYPE_CHECKING:
 # Among the flags of a zip file's member.
 ENCRYPTED = 1
 CALLED = FunctionType, CACHE, Task
+CODE = *CALLED, type, ModuleType
 # Code with one of these words may depend on the command line.
 READS_ARGUMENTS = frozenset(["argv", "parse_args", "parse_known_args", "parse_intermixed_args"])
 
@@ -107,7 +108,9 @@ def gather(
         program.lay_over(os.path.join(folder, ""), _place(start))
 
     files = program.digest(True)
-    clean = _clean.digests(imports, files, (program, start))
+    clean, packages = _clean.of(
+        imports, files, (program, start), used=lambda: _likely_used(imports, task, given)
+    )
     variables = Variables(imports)
     variables.digest(clean)
     # A notebook or a script's main block may hold anything, so only what the job's code names is taken.
@@ -127,15 +130,22 @@ def gather(
     late = _importing.LateImports.here(imports, imported)
     _add(program, late.files.values())
     found = sorted(filter(_can_be_imported, variables.imported))
-    runs = _reach.since_imports(variables)
-    settings, carried = _settings.here(variables, words, runs)
     used = _effects.used_by_job(variables, words, arguments.named)
-    _effects.refuse_unknown(variables, runs, used, carried)
+    runs = _effects.runs_that_matter(variables, used)
+    settings, carried = _settings.here(variables, words, runs)
+
+    def clean_packages() -> Iterator[_package_state.Digests]:
+        yield packages
+        plain = [it for it in settings if it.steps[-1][0] not in _settings.COMPARED]
+        needed = _effects.with_all_needs(used, variables)
+        yield _clean.of(imports, files, (program, start), 0, lambda: needed, plain).packages
+
+    _effects.refuse_changes(variables, runs, used, carried, clean_packages())
 
     digests = variables.digests
     if may_repeat and any(digests.get(key) != it for key, it in clean.items()):
         # A start time must not make the next run of a script another job.
-        again = _clean.digests(imports, files, (program, start), turn=1)
+        again = _clean.of(imports, files, (program, start), turn=1).variables
         unsteady = spread((key for key in clean if again.get(key) != clean[key]), variables.needs)
         digests = {key: it for key, it in digests.items() if key not in unsteady}
     libraries = {name: _packages.digest(name) for name in imports.libraries}
@@ -183,6 +193,18 @@ def gather(
     program.add_file(_job.CLIENTS_KEYS, b"")
     program.add_file(_job.PLAN, pickle.dumps(plan))
     return program, hashlib.sha256(repr(identity).encode()).digest()
+
+
+def _likely_used(imports: Imports, task: Task[...], given: Arguments | None) -> set[str]:
+    """A guess at a job's packages, from before its clean import. One that it lacks costs another import."""
+    variables, named = Variables(imports), given.named if given else []
+    roots = [key for it in [task, *named] for key in variables.keys_of(it)]
+    variables.digest_what_is_named(roots, set())
+    code = (key for key, it in variables.all.items() if issubclass(type(it.value), CODE))
+    variables.digest(code)
+    reached = variables.reach(roots)
+    words = set[str]().union(*(it.words for it in reached.values()))
+    return _effects.with_all_needs(_effects.used_by_job(variables, words, named), variables)
 
 
 def _may_be_given(variables: Variables) -> list[object]:

@@ -27,8 +27,8 @@ CASES = [
     ("socket", "socket.setdefaulttimeout(90)", "socket.getdefaulttimeout()"),
     ("locale", "locale.setlocale(locale.LC_ALL, 'C.UTF-8')", "locale.getlocale(locale.LC_TIME)"),
     ("warnings", "warnings.simplefilter('error')", "[caught(lambda: warnings.warn(''))]"),
-    ("mimetypes", "mimetypes.add_type('a/b', '.ab')", "mimetypes.guess_type('x.ab')", "add_type`"),
-    ("keyword", "keyword.kwlist.append('qed')", "len(keyword.kwlist)", "kwlist.append`"),
+    ("mimetypes", "mimetypes.add_type('a/b', '.ab')", "mimetypes.guess_type('x.ab')", "._db`"),
+    ("keyword", "keyword.kwlist.append('qed')", "len(keyword.kwlist)", "`keyword.kwlist`"),
     ("random", "random.seed(1)", "random.random()", "`random.seed`"),
     ("numpy", "numpy.random.seed(1)", "numpy.random.rand()", "`numpy.random.seed`"),
     ("random", "random.seed(1)", "random.random(), 'seed'", "`random.seed`"),
@@ -45,6 +45,8 @@ CASES = [
     ("random", "random.seed(None)", "random.choice([1])", "`random.seed`"),
     ("random, sys", "if sys.argv[1:]: random.seed(1)", "random.choice([1])", "`random.seed`"),
     ("numpy", "numpy.random.seed(None)", "numpy.random.rand()", "`numpy.random.seed`"),
+    ("numpy.random as r", "r.set_bit_generator(r.MT19937(1))", "r.rand()", "`numpy.random.seed`"),
+    ("sympy.core.random as r", "r.seed(1)", "r.random()", "`sympy.core.random.seed`"),
     # These are sound.
     ("numpy", "numpy.random.seed(1)", "numpy.random.seed(2), numpy.random.rand()"),
     ("random; from random import seed; import os", "seed(1)", "seed(2), random.random()"),
@@ -61,8 +63,7 @@ CASES = [
     (
         "mimetypes, sys",
         "if sys.argv[1:]: mimetypes.add_type('a/b', '.ab')",
-        "mimetypes.inited",
-        "add_type`",
+        "mimetypes.guess_type('x.ab')",
     ),
     ("logging", "logging.disable(); logging.root.setLevel(1)", "[logging.info('')]"),
 ]

@@ -75,12 +75,23 @@ CHANGES = [
     (PATCH, "with mock.patch('math.sqrt', abs): check()", "math.sqrt(4)", "math"),
     (PATCH, "with mock.patch.object(fractions.Fraction, '__str__', repr): check()",
      "str(fractions.Fraction(1, 2))", "fractions"),
-    ("import copyreg, copy", "copyreg.pickle(complex, lambda it: (int, ())); check()", "copy.copy(1j)", "copyreg"),
+    ("import copyreg, copy", "copyreg.pickle(complex, lambda it: (int, ())); check()", "copy.copy(1j)", "copy', 'copyreg"),
     ("import os, time, datetime", "os.environ['TZ'] = 'X-9'; time.tzset(); check()",
      "datetime.datetime.fromtimestamp(0).hour", "time"),
     ("import sympy; from sympy.core.parameters import distribute as d", "with d(False): check()",
      "str(2 * sympy.sympify('x + 1'))", "sympy"),
     ("import numpy", "numpy.set_printoptions(formatter={'int': hex}); check()", "str(numpy.arange(2))", "numpy"),
+    ("import numbers, decimal", "numbers.Real.register(decimal.Decimal); check()",
+     "isinstance(decimal.Decimal(1), numbers.Real)", "numbers"),
+    ("import threading", "threading.stack_size(1 << 22); check()", "threading.stack_size()", "threading"),
+    ("import json", "json._default_encoder.__init__(sort_keys=True); check()", "json.dumps(dict(b=1, a=2))", "json"),
+    ("import textwrap", "textwrap.TextWrapper.__init__.__kwdefaults__.update(tabsize=2); check()",
+     "textwrap.fill('\\ta')", "textwrap"),
+    ("import codecs", "codecs.register_error('strict', codecs.ignore_errors); check()", "1", "codecs"),
+    (PATCH + "; import os", "with mock.patch('os.system', len): check()", "os.system('true')", "os"),
+    ("import statistics, math", "vars(statistics)['sq' + 'rt'] = abs; check()",
+     "statistics.NormalDist().pdf(0)", "statistics"),
+    ("import sympy", "sympy.Symbol.is_commutative = property(bool); check()", "str(sympy.S('x'))", "sympy"),
 ]  # fmt: skip
 SOUND = [
     (Z3 + "define()", "check()", FAC),
@@ -101,6 +112,12 @@ SOUND = [
     (PATCH, "with mock.patch('math.sqrt', abs): pass\n    check()", "math.sqrt(4)"),
     ("import functools\n@functools.singledispatch\ndef show(it): return 1\nrule = show.register",
      "rule(int, lambda it: 2); check()", "show(0)"),
+    ("import sympy; from sympy.abc import x", "sympy.integrate(sympy.sin(x) ** 2), sympy.prime(99); check()",
+     "str(sympy.diff(x**2))"),
+    ("import numbers, numpy", "import fractions, numpy.ma; check()", "isinstance(numpy.int8(1), numbers.Real)"),
+    ("import string", "string.digits = '01'; check()", "string.digits"),
+    ("import numbers, decimal\nnumbers.Real.register(decimal.Decimal)", "check()",
+     "isinstance(decimal.Decimal(1), numbers.Real)"),
     ("from mpmath import mp\nown = mp.clone()", "own.dps = 40; check()", "mp.dps"),
 ]  # fmt: skip
 
@@ -155,12 +172,47 @@ def test_any_client_is_refused(bare, name, words):
 
 
 @pytest.mark.parametrize(
-    "case", [it for it in CHANGES if "lambda it: '/'" in it[1] or "init(" in it[1]]
+    "case", [it for it in CHANGES if re.search(r"lambda it: '/'|init\(|putenv|stack_size", it[1])]
 )
 def test_a_script_from_a_pipe_is_refused(bare, case):
     put({"types": "a/b ab"})
     text = SCRIPT.format(top=case[0], main=case[1], answer=case[2])
     assert f"= ['{case[3]}']`" in output("-", env=join_env(bare), input=text)
+
+
+def test_an_assignment_without_a_text_is_refused(bare):
+    text = SCRIPT.format(
+        top="import string", main="string.digits = '01'; check()", answer="string.digits"
+    )
+    assert "string, in `string.digits`" in output("-", env=join_env(bare), input=text)
+
+
+@pytest.mark.parametrize(
+    ("top", "main", "wanted"),
+    [
+        ("import string, binary", "binary.install()", "string, in `string.digits`"),
+        ("import string", "import at_once", "string, in `string.digits`"),
+        ("import string, at_once", "pass", "True"),
+    ],
+)
+def test_a_patch_by_another_package_is_refused_unless_an_import_repeats_it(
+    bare, tmp_path, top, main, wanted
+):
+    top = f"sys.path.append('{tmp_path}/site-packages')\n{top}"
+    put(
+        {
+            "site-packages/binary.py": "import string\ndef install(): string.digits = '01'",
+            "site-packages/at_once.py": "import binary; binary.install()",
+            "main.py": SCRIPT.format(top=top, main=f"{main}; check()", answer="string.digits"),
+        }
+    )
+    assert wanted in output("main.py", env=join_env(bare))
+
+
+def test_each_submit_sees_the_package_as_it_is_then(bare):
+    main = "check(); keyword.kwlist.append('qed'); check(); keyword.kwlist.pop(); check()"
+    first, second, third = said(bare, "import keyword", main, "len(keyword.kwlist)").splitlines()
+    assert first == third == "True" and "`keyword.kwlist`" in second
 
 
 def test_a_package_that_wraps_another_counts_as_that(bare, tmp_path):
