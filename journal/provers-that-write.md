@@ -42,3 +42,8 @@ A worker that came late to a copy checked only the files that had travelled. So 
 
 - **That to forbid writes would strand stored jobs.** That was the reason for own copies. But `resume --program` mends them.
 - **That one path makes [the stand-in for the folder](bugs/provers-path-led-nowhere.md) needless.** A copy does not outlast its program. Without the stand-in, a path in a result would lead nowhere in the next job, or after a second `retry --program`. So it stays, and a client reads it in a result.
+
+## What is left
+
+Where the folder for programs is a link, `$PWD` has its target. If the next machine has another target, an encoded path [leads nowhere there](../known/programs/programs_folder_is_a_link_on_one_machine.sh).
+A worker could refuse a place that is a link, since it cannot know what the others have. That was not built: it would also stop every cluster whose machines all have the same link, and a stored job names its place.
