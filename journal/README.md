@@ -158,11 +158,12 @@ All the decisions follow by subject.
 - [The open bugs of shipped programs](open-bugs-of-programs.md): what was tried against each.
 - [Two paths of a file](two-paths-of-a-file.md): the client's and the copy's are equal in a job.
 - [One path for a copy](one-path-for-a-copy.md): a shipped program lies in the same folder on every machine.
-- [One watch for a copy](one-watch-for-a-copy.md): any change voids a machine's runs, turns find the task to blame, and `du` is harmless.
+- [One watch for a copy](one-watch-for-a-copy.md): any change voids a machine's runs, and turns find the task to blame.
+- [Writes and walks](writes-and-walks.md): each file has a watch, a lease clears its openings, and no `du` passes.
 - [Provers that write](provers-that-write.md): a prover's folder is read-only too, since every way to allow a write gave wrong answers.
 - [A program's own bugs](a-programs-own-bugs.md): two wrong answers that became rules for users, and their controls.
 - [Placeholders](placeholders.md): the kernel tells whether a task has used a file that stayed behind.
-- [Why some looks at a placeholder stay silent](silent-looks.md): six stand-ins and seccomp.
+- [Why some looks at a placeholder stay silent](silent-looks.md): six stand-ins, seccomp, a tracer and mounts.
 - [Shipping a program](shipping.md): a table that each task refers to, and a version that follows the source.
 - [Output](output.md): why a leader keeps it in memory, and time that is sampled.
 - [The status page](status-page.md), and how it costs the banks next to nothing.

@@ -34,7 +34,7 @@ A child's write is no longer refused and then ignored: its task fails, and names
 
 **A use of a placeholder voids the runs and ends their processes, but the copy stays.** So there are no spare copies.
 
-**A walk from outside is no use.** `du` and a task's `find` make the same calls, but only `du` comes from above. So an empty folder, the porch, lies beside the files.
+**A walk from outside was no use,** [until that hid a task's listing](writes-and-walks.md). `du` and a task's `find` make the same calls, but only `du` comes from above. So an empty folder, the porch, lies beside the files.
 If the porch and every folder that is a placeholder are each listed once, without a pause of 0.5 s, nothing is voided. Any other pattern is a use, including a walk with one more listing.
 A walk begins when the copy's own folder is listed, so earlier listings are no part of it.
 
@@ -87,5 +87,4 @@ A `deepcopy` took 2.0 times as long with a hook in Python, 1.7 times with a comp
 - **`find ../data` still passes over an outermost placeholder.** Take a folder whose names have not travelled. If it is a link, `lstat` of it leaves no trace. If it is a folder, a search for a name in it leaves none.
   It must be one or the other, so only a mount or a tracer sees both. More names would move that edge, and not remove it.
 - **Links still need times of access in some tmpfs.** Following a link leaves no other trace. A disk keeps none while it is frozen for a snapshot, and a missed look is a wrong answer, so such a worker takes no task and says why.
-- A write to a mapping is noticed only when the file is unmapped, and a write through a hard link from outside the copy not at all. Without allback, either would change the user's original.
-  A link changes only its file's count of links, so to see it takes a watch for each file, and a user may have as few as 8,192.
+- Writes through a mapping or a hard link went unnoticed, [until each file had a watch](writes-and-walks.md).

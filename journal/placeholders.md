@@ -1,6 +1,6 @@
 # Placeholders for what stays behind
 
-[Turns](one-watch-for-a-copy.md) have since replaced the copy for each run, and a walk from outside is no longer a use.
+[Turns](one-watch-for-a-copy.md) have since replaced the copy for each run.
 
 ## The problem
 

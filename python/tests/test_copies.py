@@ -102,8 +102,10 @@ def test_files_keep_their_times(bare):
     "write",
     [
         "os.system(f'cp -l axioms {own} && echo 2 >>{own}/axioms')",
-        "KEPT.append(subprocess.Popen([sys.executable, 'map.py'], stdin=-1, stdout=-1)); "
-        "KEPT[-1].stdout.readline()",
+        (
+            "KEPT.append(subprocess.Popen([sys.executable, 'map.py'], stdin=-1, stdout=-1)); "
+            "KEPT[-1].stdout.readline()"
+        ),
     ],
     ids=["hard link", "mapping"],
 )
