@@ -34,9 +34,11 @@ In tmpfs, a write to a page that has been read changes no time. The watch tries 
 No pattern proves that a listing was an outsider's. A walker may stall, die or prune at any folder, and a task may list just that one. A second porch or a fixed order would only narrow the gap.
 fanotify gives no other process's id without privileges, and root ignores a mode that would keep it out.
 
-**So every listing of a placeholder is a use, and the porch is gone,** with its count and its wait of 0.5 s.
-Only blame still depends on a guess: a listing within 5 s of one of the copy's own folder is put down to a walk, and excuses the run without a turn.
+**So every listing of a placeholder is a use.** The count of a walk's listings is gone, and so is its wait of 0.5 s.
+Only blame still depends on a guess: a use within 5 s of a listing of the porch is put down to a walk, and excuses the run without a turn.
 After 16 excuses the task is charged, with an error that names `du`. The walk may be its own, or may come too often for it ever to finish.
+
+A wrong guess was that a listing of the folder above the files could replace the porch. A job's own Python lists that as it starts, so a guilty task got 21 tries and the wrong error.
 
 ## What it costs
 

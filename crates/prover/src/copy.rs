@@ -273,12 +273,13 @@ mod tests {
     fn every_listing_of_a_placeholder_is_a_use_and_one_from_above_is_put_down_to_a_walk() {
         let [start, _] = &starts();
         assert!(verdict(start, "ls .. . data").is_ok());
-        for script in ["du ../..", "ls -RA ..", "ls ..; ls .git .git/a .git/b", "ls .git/a; du .."]
+        for script in
+            ["du ../..", "ls -RA ..", "ls .. ../porch; ls .git .git/a .git/b", "ls .git/a; du .."]
         {
             let verdict = verdict(start, script);
             assert!(matches!(verdict, Err(Error::Walked(_))), "{script}: {verdict:?}");
         }
-        for script in ["du", "ls .git", "du; ls ..", "du ..; cat .git/a/b"] {
+        for script in ["du", "ls .git", "du; ls ..", "ls .. ../..; ls .git"] {
             let verdict = verdict(start, script);
             assert!(matches!(verdict, Err(Error::LeftBehind(_))), "{script}: {verdict:?}");
         }

@@ -258,9 +258,9 @@ pub enum Error {
          put it under a visible name in the folder of `--program`, or use an absolute path that the workers have"
     )]
     LeftBehind(String),
-    /// This placeholder was listed just after the folder above the job's files. The task runs again.
+    /// This placeholder was used during a walk from above the job's files. The task runs again.
     #[error(
-        "the run does not count, since something has walked into the job's copy from above and listed {0}, \
+        "the run does not count, since something has walked into the job's copy from above and opened {0}, \
          which has not travelled: keep `du` and `find` away from it, or submit with ALLBACK_PROGRAM_DIR set to another place"
     )]
     Walked(String),

@@ -46,9 +46,8 @@ impl Scratch {
             if !held.is_users() {
                 return Err(io::Error::other("another user of this machine has that folder"));
             }
-            // It is not listed while others have it, or their watches would take that for a walk.
-            let is_filled = || fs::read_dir(path).is_ok_and(|mut it| it.next().is_some());
-            if !is_new && held.lock.try_lock().is_ok() && is_filled() {
+            let is_filled = !is_new && fs::read_dir(path).is_ok_and(|mut it| it.next().is_some());
+            if is_filled && held.lock.try_lock().is_ok() {
                 // Nobody has watched it meanwhile, and a crash of the machine may have emptied its files.
                 held.discard();
                 continue;

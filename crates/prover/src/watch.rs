@@ -28,8 +28,10 @@ use crate::writes::{self, Writes};
 
 /// A file or folder that is a placeholder has this in its mode, so that our own code can keep away from it.
 pub(crate) const SIGN: u32 = libc::S_ISVTX;
-/// For so long after the copy's own folder was listed, a listing is put down to a walk from outside, as by `du`.
-/// That only keeps tasks from being blamed. It is a use all the same, since one of them may have listed it too.
+/// An empty folder beside a copy's files. No task has a reason to list it, and every walk from outside does.
+const PORCH: &str = "porch";
+/// A use that comes so near a listing of the [`PORCH`] is put down to a walk from outside, as by `du`. That only keeps
+/// tasks from being blamed. It is a use all the same, since one of them may have looked too.
 const WALK_TAKES: Duration = Duration::from_secs(5);
 const CHANGES: WatchFlags =
     WatchFlags::CREATE.union(WatchFlags::DELETE).union(WatchFlags::MOVE).union(WatchFlags::MODIFY);
@@ -54,12 +56,12 @@ pub(crate) struct Watch {
 #[derive(Default)]
 struct Seen {
     uses: AtomicU64,
-    /// The placeholder that was used last, in words, and whether that is put down to a walk from outside.
-    last: Mutex<(String, bool)>,
+    /// The placeholder that was used last, in words, and when.
+    last: Mutex<Option<(String, Instant)>>,
     /// What was changed first, in words.
     damage: OnceLock<String>,
-    /// When the copy's own folder was last listed.
-    entered_at: Mutex<Option<Instant>>,
+    /// When the copy's porch was last listed.
+    walked_at: Mutex<Option<Instant>>,
 }
 
 /// Says whether a copy can have misled a process since some moment.
@@ -82,7 +84,10 @@ impl Watch {
             Watch { top: top.into(), origin, seen, watcher, watches, links, wire, writes };
         // Other workers' drafts come and go in it.
         watch.add(folder, WatchFlags::MOVE_SELF, |_, _| {})?;
-        watch.on_listing(folder, |seen| *seen.entered_at.lock() = Some(Instant::now()))?;
+        fs::create_dir_all(folder.join(PORCH))?;
+        watch.on_listing(&folder.join(PORCH), |seen| {
+            *seen.walked_at.lock() = Some(Instant::now())
+        })?;
         watch.for_changes(program)?;
         watch.for_writes(program, folder)?;
         watch.for_earlier_additions(program);
@@ -100,14 +105,13 @@ impl Watch {
                 Kind::FileLeftBehind { .. } => {
                     watch.add(&path, WatchFlags::OPEN, move |seen, event| {
                         if event.events().contains(ReadFlags::OPEN) {
-                            seen.note_use(&shown, false);
+                            seen.note_use(&shown);
                         }
                     })?
                 }
-                Kind::FolderLeftBehind => watch.on_listing(&path, move |seen| {
-                    let entered_at = *seen.entered_at.lock();
-                    seen.note_use(&shown, entered_at.is_some_and(|it| it.elapsed() < WALK_TAKES))
-                })?,
+                Kind::FolderLeftBehind => {
+                    watch.on_listing(&path, move |seen| seen.note_use(&shown))?
+                }
                 _ => {}
             }
         }
@@ -134,7 +138,7 @@ impl Watch {
             let about = |name: &PathBuf| self.top.join(name).symlink_metadata().ok();
             let used_at = |name| about(name).map(|it| ((it.atime(), it.atime_nsec()), name));
             let link = self.links.iter().filter_map(used_at).filter(|it| it.0.0 != 0).max();
-            self.seen.note_use(&link.map_or(UNKNOWN.into(), |it| self.shown(it.1)), false);
+            self.seen.note_use(&link.map_or(UNKNOWN.into(), |it| self.shown(it.1)));
         };
         if self.wire.as_ref().is_some_and(|wire| wire.catch_up(note_use).is_err()) {
             self.seen.note_damage(&format!("the job's link in {WIRES}"));
@@ -262,9 +266,22 @@ impl Drop for Watch {
 }
 
 impl Seen {
-    fn note_use(&self, name: &str, is_walk: bool) {
-        *self.last.lock() = (name.into(), is_walk);
+    fn note_use(&self, name: &str) {
+        let mut last = self.last.lock();
+        // Of one walk, the user is to hear where it began.
+        let outer = last
+            .take()
+            .filter(|it| it.1.elapsed() < WALK_TAKES && Path::new(name).starts_with(&it.0));
+        *last = Some((outer.map_or(name.into(), |it| it.0), Instant::now()));
         self.uses.fetch_add(1, SeqCst);
+    }
+
+    fn last_use(&self) -> Error {
+        let (name, at) = self.last.lock().clone().expect("a use is noted before it is counted");
+        match *self.walked_at.lock() {
+            Some(it) if it.max(at) - it.min(at) < WALK_TAKES => Error::Walked(name),
+            _ => Error::LeftBehind(name),
+        }
     }
 
     fn note_damage(&self, name: &str) {
@@ -298,10 +315,7 @@ impl Witness {
         let seen = &self.watch.seen;
         match seen.damage.get() {
             Some(name) => Err(Error::Damaged(name.clone())),
-            None if self.has_seen_a_use() => Err(match seen.last.lock().clone() {
-                (name, true) => Error::Walked(name),
-                (name, false) => Error::LeftBehind(name),
-            }),
+            None if self.has_seen_a_use() => Err(seen.last_use()),
             None => Ok(()),
         }
     }
