@@ -43,8 +43,8 @@ HARMLESS = {
     "cloudpickle": "_DYNAMIC_CLASS_TRACKER_.*",
     "concurrent": "_system_limit.* _threads_.* (Process|Thread)PoolExecutor",
     "inspect": "_filesbymodname modulesbyfile",
-    "multiprocessing": """_actual_context _heap _current_process _children _rand _.*_registry
-        <ResourceTracker> <ForkServer>""",
+    "multiprocessing": """ORIGINAL_DIR _actual_context _heap _current_process _children _rand
+        _.*_registry <ResourceTracker> <ForkServer>""",
     "os": "environb? supports_.*",
     "pathlib": "_str _hash _pparts _drv _root _parts_normcase.* _str_normcase.*",
     "random": "<Random>",
