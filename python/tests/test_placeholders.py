@@ -152,16 +152,16 @@ def test_walks_from_outside_cost_runs_and_no_task_is_blamed(tmp_path, tmp_path_f
         def think(cx):
             open("{tmp_path}/begun", "w")
             while not os.path.exists("{tmp_path}/end"): time.sleep(0.01)
-            os.remove("{tmp_path}/end")
         client.submit("job", think)
     """
     with allback.LocalCluster(1) as cluster:
         client(cluster, code, cwd="src", env={"ALLBACK_PROGRAM_DIR": str(programs)})
-        for walk in ["du", "find"] * 4 + [None]:
+        for walk in ["du", "find"] * 4:
             within(60, Path("begun").exists)
             Path("begun").unlink()
-            assert not walk or b"deep" in subprocess.check_output([walk, programs])
-            Path("end").touch()
+            assert b"deep" in subprocess.check_output([walk, programs])
+        within(60, Path("begun").exists)
+        Path("end").touch()
         cluster.job("job").wait(60)
 
 

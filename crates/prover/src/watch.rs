@@ -33,6 +33,8 @@ const PORCH: &str = "porch";
 /// A use that comes so near a listing of the [`PORCH`] is put down to a walk from outside, as by `du`. That only keeps
 /// tasks from being blamed. It is a use all the same, since one of them may have looked too.
 const WALK_TAKES: Duration = Duration::from_secs(5);
+/// A use after so long a pause is no part of the walk before it.
+const WALKS_PAUSE: Duration = Duration::from_millis(500);
 const CHANGES: WatchFlags =
     WatchFlags::CREATE.union(WatchFlags::DELETE).union(WatchFlags::MOVE).union(WatchFlags::MODIFY);
 /// Python's bytecode is no part of a program, and comes and goes by itself.
@@ -271,7 +273,7 @@ impl Seen {
         // Of one walk, the user is to hear where it began.
         let outer = last
             .take()
-            .filter(|it| it.1.elapsed() < WALK_TAKES && Path::new(name).starts_with(&it.0));
+            .filter(|it| it.1.elapsed() < WALKS_PAUSE && Path::new(name).starts_with(&it.0));
         *last = Some((outer.map_or(name.into(), |it| it.0), Instant::now()));
         self.uses.fetch_add(1, SeqCst);
     }
