@@ -75,6 +75,7 @@ All the decisions follow by subject.
 - [A place for a suspended job](places.md): errands in place of tasks, objects that never change, and two writers without a lock.
 - [A table's id](table-ids.md): unique in all clusters, and the same after a resume.
 - [Building a job from its copy](resuming.md): a load holds shares, and why its tasks wait all the same.
+- [Going back to the last backup](rewinds.md): an understudy that takes over in one entry, and why results wait for the verdict.
 - [Tasks that wait without a thread](waiting-without-a-thread.md): why a slot is no longer a thread.
 - [Task shapes](task-shapes.md): why no worker can misread a task, and where one waits that none can run.
 - [Serde](serde.md): tasks are checked against their shape as they are written, and results by writing them again.

@@ -42,4 +42,4 @@ The chance of losing some table, calculated for 4,000 machines and 3,000 live ta
 With 60 machines and 6,000 tiny tables, the job stood still in 6 of 7 runs after 6 machines went at once, and in 9 of 9 after 20. With notice of 5 s or 30 s it did in 0 of 9.
 To rerun a table's maker fails too: that task may never have been logged, need not be deterministic, and needs its own tables, which are freed.
 
-Two things work, and each was tried once. With all eight spot workers in one `--domain` and `--tables-only` workers in another, the eight were destroyed and the job was exact 3.4 s later. And a job that had lost tables gave exact counts 3 s after its backup was resumed.
+Two things work, and each was tried once. With all eight spot workers in one `--domain` and `--tables-only` workers in another, the eight were destroyed and the job was exact 3.4 s later. And a job that had lost tables gave exact counts 3 s after its backup was resumed. A job now [does that by itself](rewinds.md).

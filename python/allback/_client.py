@@ -100,6 +100,22 @@ class Client(Tables):
         client._native = self._native.with_job_options(_job_options.native(client._options))
         return client
 
+    def with_backups(
+        self,
+        to: StrPath,
+        *,
+        every: float | timedelta,
+        rewind_after: float | timedelta | None = None,
+    ) -> Self:
+        """The same connection, but a job that it submits or resumes is protected from its start.
+
+        See `Job.protect`. Each job needs a place of its own.
+        """
+        client = self.with_job_options()
+        plan = _job_options.backups(os.fspath(to), every, rewind_after)
+        client._native = client._native.with_backups(plan)
+        return client
+
     def run(self, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> Outcome:
         """Runs a job to its end, and deletes it. Ctrl-C cancels it, as do SIGTERM and any exception.
 
@@ -568,6 +584,21 @@ class Job:
         """Changes its `weight` or its `deadline`, unless it has ended."""
         self._client.update(self._job, _job_options.native(cast("JobOptions", settings)))
 
+    def protect(
+        self,
+        to: StrPath,
+        *,
+        every: float | timedelta,
+        rewind_after: float | timedelta | None = None,
+    ) -> None:
+        """Backs it up to a folder or S3 address, now and `every` so many seconds, until its client closes.
+
+        It goes back to its last backup when it has waited `rewind_after` (a minute) for a table without a
+        copy, or a bank has been written off. So its further results can be read only after its verdict.
+        Any client can take over by the same call. `wait` warns of a backup that fails.
+        """
+        self._client.protect(self._job, _job_options.backups(os.fspath(to), every, rewind_after))
+
     def cancel(self) -> None:
         """Ends it early, unless it has ended. The verdict follows."""
         self._client.cancel(self._job)
@@ -593,7 +624,7 @@ class Job:
         with suppress(AllbackError):
             while not ended.wait(LOOK_EVERY):
                 needs = [wait["need"] for wait in json.loads(self._client.status())["waits"]]
-                if not any("Worker" in need for need in needs):
+                if not any(it in need for need in needs for it in ("Worker", "Backup", "Rewind")):
                     continue
                 for line in self.explain().splitlines():
                     if "waiting for an operator" in line:
@@ -727,6 +758,8 @@ class JobStatus:
     owner: str = ""
     weight: float = 1.0
     deadline: datetime | None = None
+    rewinds: int = 0
+    """How often it has gone back to a backup."""
 
     @staticmethod
     def _of(status: dict[str, Any]) -> JobStatus:
@@ -756,6 +789,7 @@ class JobStatus:
             place=place,
             slot_seconds=status["slot_seconds"],
             unfinished=status["unfinished"],
+            rewinds=status["rewinds"],
             owner=settings["owner"],
             weight=settings["weight"],
             deadline=None if deadline is None else datetime.fromtimestamp(deadline / 1000, UTC),

@@ -1,4 +1,4 @@
-"""A job's owner, weight and deadline, as keywords."""
+"""A job's owner, weight, deadline and backups, as keywords."""
 
 from __future__ import annotations
 
@@ -53,6 +53,19 @@ def native(options: JobOptions) -> _native.JobOptions:
             raise ValueError("a deadline is seconds from now, a timedelta, a datetime or None")
         deadline = timedelta(seconds=max(deadline, 0))
     return result.deadline_in(max(deadline, timedelta()))
+
+
+def backups(
+    to: str, every: float | timedelta, rewind_after: float | timedelta | None
+) -> tuple[str, timedelta, timedelta | None]:
+    def time(name: str, given: float | timedelta) -> timedelta:
+        seconds = given.total_seconds() if isinstance(given, timedelta) else given
+        if not 0 <= seconds < MOST_SECONDS:
+            raise ValueError(f"{name} is a number of seconds or a timedelta, and not negative")
+        return timedelta(seconds=seconds)
+
+    patience = None if rewind_after is None else time("rewind_after", rewind_after)
+    return to, time("every", every), patience
 
 
 def take(task: Task[...], args: Sequence[Any], kwargs: dict[str, Any]) -> JobOptions:

@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use allback::{ClientOptions, Error, JobId, ResumeOptions, Unread};
+use allback::{Backups, ClientOptions, Error, JobId, ResumeOptions, Unread};
 use allback_prover::python::wire::Output;
 use parking_lot::Mutex;
 use pyo3::exceptions::{PyStopIteration, PyTimeoutError};
@@ -20,7 +20,7 @@ use crate::error::{AllbackError, raise};
 use crate::exit;
 use crate::output::{Score, decode_own};
 use crate::program::{Program, refuse};
-use crate::settings::JobOptions;
+use crate::settings::{BackupPlan, JobOptions, backups};
 use crate::table::{self, TableRef};
 use crate::task::Call;
 use crate::writer::{Given, Writer};
@@ -33,6 +33,7 @@ pub(crate) struct Client {
     /// The process that made it. A forked child has none of its threads.
     pid: u32,
     options: Arc<allback::JobOptions>,
+    backups: Option<Backups>,
 }
 
 /// A job's id, which Python only hands back.
@@ -63,7 +64,7 @@ pub(crate) fn close_clients(py: Python) {
     let open = std::mem::take(&mut *OPEN.lock());
     let own = open.into_iter().filter(|(pid, _)| *pid == std::process::id());
     for client in own.filter_map(|(pid, slot)| {
-        Some(Client { slot: slot.upgrade()?, pid, options: Arc::default() })
+        Some(Client { slot: slot.upgrade()?, pid, options: Arc::default(), backups: None })
     }) {
         client.close(py);
     }
@@ -99,7 +100,7 @@ impl Client {
         let mut open = OPEN.lock();
         open.retain(|(_, client)| client.strong_count() > 0);
         open.push((std::process::id(), Arc::downgrade(&client)));
-        Ok(Client { slot: client, pid: std::process::id(), options: Arc::default() })
+        Ok(Client { slot: client, pid: std::process::id(), options: Arc::default(), backups: None })
     }
 
     fn close(&self, py: Python) {
@@ -111,6 +112,15 @@ impl Client {
     /// The same client, whose jobs get these settings.
     fn with_job_options(&self, options: JobOptions) -> Client {
         Client { options: options.0.into(), ..self.clone() }
+    }
+
+    /// The same client, which protects the jobs that it starts.
+    fn with_backups(&self, plan: BackupPlan) -> Client {
+        Client { backups: Some(backups(plan)), ..self.clone() }
+    }
+
+    fn protect(&self, py: Python, job: Job, plan: BackupPlan) -> PyResult<()> {
+        self.call(py, move |client| client.job_with_id(job.0)?.protect(backups(plan)))
     }
 
     fn update(&self, py: Python, job: Job, options: JobOptions) -> PyResult<()> {
@@ -318,7 +328,11 @@ impl Client {
     }
 
     fn explain(&self, py: Python, job: Job) -> PyResult<String> {
-        self.call(py, move |client| Ok(client.explain(job.0)?.to_string()))
+        self.call(py, move |client| {
+            // A job that has gone back to a backup has another id. One that was deleted can still be explained.
+            let id = client.job_with_id(job.0).map_or(job.0, |it| it.id());
+            Ok(client.explain(id)?.to_string())
+        })
     }
 
     fn retry(&self, py: Python, job: Job, program: Option<TableRef>) -> PyResult<()> {
@@ -440,7 +454,8 @@ impl Client {
     fn open_or_inherited(&self) -> PyResult<allback::Client> {
         let client =
             self.slot.lock().as_ref().map(|it| it.with_job_options((*self.options).clone()));
-        client.ok_or_else(closed)
+        let client = client.ok_or_else(closed)?;
+        Ok(self.backups.clone().map(|it| client.with_backups(it)).unwrap_or(client))
     }
 
     pub fn call<T: Send + 'static>(

@@ -1,10 +1,18 @@
 //! A job's settings, as Python's keywords give them.
 
+use std::ffi::OsString;
 use std::time::Duration;
 
-use allback::{Deadline, Weight};
+use allback::{Backups, Deadline, Weight};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
+
+/// A place, the time between two backups, and how long a job waits before it goes back.
+pub(crate) type BackupPlan = (OsString, Duration, Option<Duration>);
+
+pub(crate) fn backups((to, every, rewind_after): BackupPlan) -> Backups {
+    Backups::new(to, every).rewind_after(rewind_after.unwrap_or(Backups::REWIND_AFTER))
+}
 
 /// Each method gives the same with one more thing set.
 #[pyclass(frozen, from_py_object, module = "allback._native")]

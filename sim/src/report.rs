@@ -59,6 +59,8 @@ report! {
         suspended,
         /// Jobs that were made from a copy.
         resumed,
+        /// Times that a protected job went back to a backup.
+        rewinds,
         /// Queries of the checker that leaders answered.
         queries,
         /// Log entries committed.

@@ -110,6 +110,8 @@ pub struct Shape {
     pub spreads_names: bool,
     /// How a client suspends the job of each mission, each time a moment after waiting for so long. That needs `spreads_names`.
     pub suspensions: Vec<(Duration, Mode)>,
+    /// Whether a job that is backed up is protected, and goes back to its backups in place.
+    pub rewinds: bool,
     /// Whether each mission is given settings and updates at random.
     pub draws_settings: bool,
     /// Whether to print what happens.
@@ -167,6 +169,7 @@ impl Default for Shape {
             restores_always: false,
             spreads_names: false,
             suspensions: Vec::new(),
+            rewinds: false,
             draws_settings: false,
             trace: false,
         }
@@ -235,6 +238,7 @@ impl Shape {
             has_skewed_clocks: false,
             spreads_names: true,
             suspensions: Vec::new(),
+            rewinds: false,
             draws_settings: false,
             trace: false,
         }

@@ -38,6 +38,7 @@ pub(crate) struct Shared {
     pub has_dice: bool,
     pub spreads_names: bool,
     pub suspensions: Vec<(std::time::Duration, allback_protocol::suspension::Mode)>,
+    pub rewinds: bool,
     pub has_heavy_tasks: bool,
     pub kernel_memory: Option<u32>,
     /// What the next process on each machine is to report.
@@ -73,6 +74,7 @@ impl Shared {
             has_dice: shape.has_dice,
             spreads_names: shape.spreads_names,
             suspensions: shape.suspensions.clone(),
+            rewinds: shape.rewinds,
             has_heavy_tasks: shape.has_heavy_tasks,
             kernel_memory: shape.kernel_memory,
             wills: RefCell::default(),

@@ -172,6 +172,20 @@ pub fn interrupt(seed: u64, trace: bool) -> Report {
     storm.world.settle()
 }
 
+/// Like [`simulate`], but jobs are protected, and go back to their backups at random and when a bank is written off.
+///
+/// # Panics
+/// If a promise is broken.
+pub fn relapse(seed: u64, trace: bool) -> Report {
+    let mut storm = Storm::draw(seed, trace, |shape| {
+        (shape.suspensions, shape.rewinds) = (vec![(ms(0), Mode::KeepRunning); 3], true);
+    });
+    storm.kinds.retain(|&kind| kind != Kind::LoseBank);
+    storm.plan_removals(seed, 3);
+    storm.rage();
+    storm.world.settle()
+}
+
 /// Like [`simulate`], but jobs have owners, weights and deadlines, which change while banks come and go.
 ///
 /// # Panics

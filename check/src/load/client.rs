@@ -147,6 +147,8 @@ pub enum Mix {
     Journeys,
     /// Like `Hoard`, beside such jobs
     Nomads,
+    /// Such jobs alone, which go back to their backups by themselves
+    Survivors,
     /// Jobs that have owners, deadlines, bills, sticky keys and pools, beside short ones
     Service,
     /// The same, beside jobs of long tasks that want every slot
@@ -376,6 +378,7 @@ impl Mix {
                 let journeys = vec![Work::Trials("journey", mover::trial); 4];
                 [jobs(&[Short, Short]), vec![Work::Pins], journeys].concat()
             }
+            Mix::Survivors => vec![Work::Trials("journey", super::survivor::trial); 3],
             Mix::Nomads => {
                 [Mix::Hoard.lanes(), vec![Work::Trials("journey", mover::trial); 2]].concat()
             }

@@ -33,6 +33,7 @@ mod search;
 pub mod service;
 mod shelf;
 mod stranded;
+mod survivor;
 pub mod swarm;
 pub mod table;
 mod tails;

@@ -573,7 +573,9 @@ impl Cluster {
         if role == Role::Client
             && matches!(
                 self.layout.load,
-                Load::Rust(Mix::Journeys | Mix::Nomads | Mix::Service | Mix::Giants)
+                Load::Rust(
+                    Mix::Journeys | Mix::Nomads | Mix::Survivors | Mix::Service | Mix::Giants
+                )
             )
         {
             node.command.env("ALLBACK_JOIN", format!("@{BANKS}"));

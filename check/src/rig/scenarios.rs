@@ -78,6 +78,11 @@ pub const FULL: &[Scenario] = &[
         Calm(3_000), Grow, Calm(3_000), Disk(Machines(0), Empty), Stop, Calm(3_000), Disk(Leader, Old), RestartApart(3_000),
         Calm(3_000), Retire(&Crash(Leader)), Calm(3_000), Retire(&Crash(Worker)), Calm(6_000),
     ]),
+    // Each time, a third of the workers lose their disks at once, and with those some tables.
+    scenario("journeys-rewinds", Layout { workers: 6, ..mix(Mix::Survivors) }, 1, &[
+        Calm(4_000), Disk(Third, Empty), Calm(8_000), Disk(Third, Empty), Crash(Leader), Calm(8_000), Disk(Third, Empty),
+        Calm(20_000),
+    ]),
     // One job lasts through all of this, and no machine does. Every seat moves twice.
     scenario("nomads-calm", NOMADS, 1, &[
         Again(3, &At(0, &HandOver(Eldest, &Calm(0)))), Again(3, &At(1, &HandOver(Eldest, &Calm(0)))), Turnover(4),

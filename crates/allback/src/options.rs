@@ -138,3 +138,12 @@ fn parse_task_memory(text: &str) -> Result<u64, String> {
     let bytes = text.parse::<bytesize::ByteSize>()?.0;
     if bytes < 16 << 20 { Err("it must be at least 16MiB".into()) } else { Ok(bytes) }
 }
+
+/// Reads a time for clap: seconds, or with a unit as in `500ms` or `2m`.
+#[doc(hidden)]
+pub fn parse_time(text: &str) -> Result<Duration, String> {
+    match text.parse() {
+        Ok(seconds) => Duration::try_from_secs_f64(seconds).map_err(|error| error.to_string()),
+        Err(_) => humantime::parse_duration(text).map_err(|error| error.to_string()),
+    }
+}

@@ -12,6 +12,8 @@ use crate::disk_list::DiskList;
 pub(crate) struct Census {
     /// How many tables were short.
     pub short: u64,
+    /// How many of those had no copy at all.
+    pub lost: u64,
     /// How many of the others have a copy with each worker. Its disk may come back with another, and without those.
     relying: BTreeMap<WorkerId, u64>,
     /// How many removed banks' tables were there when the sweep began. It may have missed those of later ones.

@@ -44,6 +44,7 @@ const OF_BANK: &[Figure<BankStatus>] = &[
     (Gauge, "frontier_disk_limit_bytes", "Beyond this, the job with the most of those fails", |b| b.frontier_disk_limit_bytes),
     (Gauge, "tables", "Live tables whose home it is", |b| b.tables_live),
     (Gauge, "tables_short", "Those that have too few copies on live workers", |b| b.tables_short),
+    (Gauge, "tables_lost", "Those that have no copy on a live worker", |b| b.tables_lost),
     (Gauge, "table_bytes", "The size of those tables, each counted once", |b| b.table_bytes),
     (Gauge, "table_memory_bytes", "Table bytes in its workers' memory", |b| sum(b, |w| w.usage.memory_bytes)),
     (Gauge, "table_budget_bytes", "Its workers' memory budgets", |b| sum(b, |w| w.usage.budget_share())),

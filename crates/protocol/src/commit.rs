@@ -542,6 +542,12 @@ pub enum Refusal {
          or first delete the job"
     )]
     OlderCopy,
+    /// The backup would undo the change.
+    #[error("the job is going back to its last backup: try again once it has")]
+    Rewinding,
+    /// A job goes back only to a copy that was made of it while it was protected, and with its present program.
+    #[error("that copy is not one of the backups of this job")]
+    NotItsBackup,
 }
 
 #[test]

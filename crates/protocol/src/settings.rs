@@ -22,6 +22,9 @@ pub struct JobOptions {
     deadline: Option<Deadline>,
     /// The owner of a new job, if none is named.
     default_owner: String,
+    /// Whether a job that is submitted or resumed is going to be backed up.
+    #[doc(hidden)]
+    pub is_protected: bool,
 }
 
 /// When a job fails unless it is done.

@@ -92,6 +92,23 @@ pub struct JobStatus {
     pub shared: SharedTally,
     /// Its tasks that were given up, if it parks those.
     pub parked: Parked,
+    /// How often it has gone back to a backup. Each time it gets a new `id`, and its counts are those of the backup.
+    pub rewinds: u64,
+    /// Present once a client has begun to back it up. Its `results` can then be read only after its verdict.
+    pub protection: Option<Protection>,
+}
+
+/// How a job stands with its backups.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Protection {
+    /// Changes when the backups so far become useless, as they do when the job is given a new program.
+    pub era: u64,
+    /// Whether there is one that it can go back to.
+    pub has_backup: bool,
+    /// Whether a bank has been written off, so that it runs no task until it has gone back.
+    pub is_stranded: bool,
+    /// Why the last backup or rewind failed, unless one has succeeded since.
+    pub trouble: Option<String>,
 }
 
 /// A job's tasks that wait for somebody to have them tried again. It cannot be done meanwhile.
@@ -204,6 +221,8 @@ pub struct BankStatus {
     pub table_bytes: u64,
     /// Those of them that had too few copies on live workers, a few seconds ago.
     pub tables_short: u64,
+    /// Those of them that had none.
+    pub tables_lost: u64,
     /// The names of its first 1,000 pins, in order.
     pub pins: Vec<String>,
     /// How many pins it has.

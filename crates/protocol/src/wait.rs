@@ -65,7 +65,7 @@ pub enum Need {
         /// Names the task, and what stopped the last.
         reason: String,
     },
-    /// Readers wait for a table, and no live worker has any of the disks that it is on.
+    /// Readers wait for a table, and no live worker has any of the disks that it is on. The wait's account is their job.
     Copy(TableId, Vec<DiskId>),
     /// A worker is turned away, because its data folder is a copy of another's.
     OwnFolder {
@@ -127,6 +127,10 @@ pub enum Need {
         /// Names the task, and its last error.
         reason: String,
     },
+    /// A protected job has lost a bank, and a client must take it back to its last backup.
+    Rewind,
+    /// The last try at backing a protected job up, or at taking it back, has failed for this reason.
+    Backup(String),
 }
 
 const WORKER: &str = "`allback worker --dir DIR --domain NAME`";
@@ -140,7 +144,8 @@ impl Wait {
     /// Whether it may be why `account` is still open.
     pub fn may_hold_up(&self, account: AccountId) -> bool {
         !matches!(self.need, Need::Room | Need::Verdict(_))
-            && self.account.is_none_or(|held_up| held_up == account)
+            && (self.account.is_none_or(|held_up| held_up == account)
+                || matches!(self.need, Need::Copy(table, _) if table == account))
     }
 
     /// A name for scripts to match on.
@@ -165,6 +170,8 @@ impl Wait {
             Need::Unhindered { .. } => "hindered",
             Need::Retry { .. } => "parked",
             Need::RestOfCopy => "resuming",
+            Need::Rewind => "rewind",
+            Need::Backup(_) => "backup",
             Need::Success { .. } | Need::Cleanup { .. } => "erring",
             Need::Copy(..) => "copy",
             Need::OwnFolder { .. } => "own_folder",
@@ -179,7 +186,13 @@ impl Wait {
     /// What waits, and for what.
     pub fn what(&self) -> String {
         let bank = self.bank;
+        let of_job = self.account.map_or(String::new(), |job| format!(" of job {job}"));
         match &self.need {
+            Need::Backup(reason) => format!("there is trouble with the backups{of_job}: {reason}"),
+            Need::Rewind => format!(
+                "job {} must go back to its last backup, since a bank was written off",
+                self.account.map_or("?".into(), |job| job.to_string()),
+            ),
             Need::AnyReplica(addresses) => {
                 format!("no replica of bank {bank} answers at {}", list(addresses))
             }
@@ -218,10 +231,10 @@ impl Wait {
                 "a clean-up has erred {errors} times, and is being tried again. The last time, {reason}"
             ),
             Need::Copy(table, disks) if disks.is_empty() => {
-                format!("readers wait for table {table}, of which no sound copy is known")
+                format!("readers{of_job} wait for table {table}, of which no sound copy is known")
             }
             Need::Copy(table, disks) => format!(
-                "readers wait for table {table}, which is only on disks that no live worker has: {}",
+                "readers{of_job} wait for table {table}, which is only on disks that no live worker has: {}",
                 list(disks)
             ),
             Need::Data => format!(
@@ -359,6 +372,10 @@ impl Wait {
             Need::RestOfCopy => {
                 "let `allback resume` finish, or run it again if it was cut short, or run `allback cancel JOB`".into()
             }
+            Need::Backup(_) => "remove the cause, or run `allback wait JOB --back-up-to PLACE --every TIME` with \
+                 another place".into(),
+            Need::Rewind => "run `allback wait JOB --back-up-to PLACE --every TIME`, unless that runs already, or run \
+                 `allback cancel JOB`".into(),
             Need::Retry { .. } => {
                 "remove the cause and run `allback retry JOB`, or run `allback cancel JOB`".into()
             }

@@ -1,15 +1,17 @@
 //! Questions to a table's home.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use allback_protocol::tables::{Answer, ToCatalog};
-use allback_protocol::{BankId, TableId};
+use allback_protocol::{BankId, JobId, TableId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use crate::StoreError;
+use crate::node::StoreState;
 use crate::obstacles::Obstacles;
 use crate::patience::Patience;
 
@@ -26,6 +28,8 @@ pub(crate) struct Homes {
     /// Likewise those that have left a question [`UNANSWERED`] times without an answer.
     unanswering: Mutex<FxHashSet<BankId>>,
     pub obstacles: Obstacles,
+    /// The waits that have been told of since this time. Thousands of tasks may have the same.
+    told: Mutex<(Instant, FxHashSet<(TableId, JobId)>)>,
 }
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
@@ -36,7 +40,27 @@ const UNANSWERED: u32 = 3;
 impl Homes {
     pub fn new(send: SendHome) -> Homes {
         let (askers, silent, unanswering, obstacles) = Default::default();
-        Homes { send, askers, silent, unanswering, obstacles }
+        Homes {
+            send,
+            askers,
+            silent,
+            unanswering,
+            obstacles,
+            told: Mutex::new((Instant::now(), FxHashSet::default())),
+        }
+    }
+
+    /// Tells a table's home which job needs it, unless that has just been done.
+    pub fn tell_of_wait(&self, table: TableId, job: JobId) {
+        let mut told = self.told.lock();
+        if told.0.elapsed() >= LAST_RETRY {
+            *told = (Instant::now(), FxHashSet::default());
+        }
+        let is_news = told.1.insert((table, job));
+        drop(told);
+        if is_news {
+            (self.send)(table.home(), ToCatalog::Awaited(table, job));
+        }
     }
 
     /// Asks until there is an answer that `pick` takes. It may be one to an earlier question.
@@ -85,6 +109,22 @@ impl Homes {
         self.unanswering.lock().remove(&table.home());
         for (_, asker) in self.askers.lock().iter().filter(|(about, _)| *about == table) {
             let _ = asker.send(answer.clone());
+        }
+    }
+}
+
+/// Does a `transfer` of a table. If that takes long, the table's home hears for which `job`, and names that if no copy is left.
+pub(crate) async fn telling_of_wait<T>(
+    node: Arc<StoreState>,
+    table: TableId,
+    job: Option<JobId>,
+    transfer: impl Future<Output = T>,
+) -> T {
+    let mut transfer = std::pin::pin!(transfer);
+    loop {
+        match tokio::time::timeout(LAST_RETRY, &mut transfer).await {
+            Ok(outcome) => return outcome,
+            Err(_) => job.into_iter().for_each(|job| node.homes.tell_of_wait(table, job)),
         }
     }
 }

@@ -56,7 +56,10 @@ impl Checker {
         let (id, charged, now) = (status.id, status.slot_seconds, self.clock.now());
         self.job(id).last_read = Some(status.clone());
         let job = &self.jobs[&id];
-        let lives = job.earlier_usage.iter().chain([&job.usage]);
+        // A job that has gone back is still charged for what it lost.
+        let accounts = self.jobs.iter().filter(|(other, _)| self.shared_first_id(**other, id));
+        let resumed = &self.jobs[&self.first_id(id)].earlier_usage;
+        let lives = resumed.iter().chain(accounts.map(|(_, it)| &it.usage));
         let used: Duration = lives.map(|it| it.borrow_mut().advance_to(now).until_then).sum();
         let why = format_args!("cost: job {id} is charged {charged} s for {used:?}");
         self.demand(charged <= used.as_secs_f64() + 1e-6, why);

@@ -35,6 +35,8 @@ pub(super) struct Job {
     ends_with_client: bool,
     was_deleted: bool,
     verdict: Option<Verdict>,
+    /// Whether this or an account that has taken over from it has had one.
+    has_any_verdict: bool,
     announced_at: Time,
     /// The cluster's [`Checker::orphanings`] when the first of its tasks started.
     orphanings_before: Option<u64>,
@@ -193,14 +195,15 @@ impl Checker {
     pub fn submitted(&mut self, root: TaskNo, job: JobId) {
         self.clock.trace(format_args!("task {root} was submitted as job {job}"));
         self.busy_for(job, Duration::ZERO);
-        if let Some(earlier) = self.submitted.insert(root, job).filter(|&earlier| earlier != job) {
+        let earlier = self.submitted.insert(root, job);
+        if let Some(earlier) = earlier.filter(|&it| !self.shared_first_id(it, job)) {
             self.missed(earlier);
         }
     }
 
     pub fn cancelling(&mut self, job: JobId) {
         self.clock.trace(format_args!("a client cancels job {job}"));
-        self.job(job).was_cancelled = true;
+        self.job(self.first_id(job)).was_cancelled = true;
     }
 
     pub fn ends_with_client(&mut self, job: JobId) {
@@ -212,7 +215,7 @@ impl Checker {
     }
 
     pub fn was_deleted(&mut self, job: JobId) -> bool {
-        self.job(job).was_deleted
+        self.job(self.first_id(job)).was_deleted
     }
 
     /// What the tasks of `old` have done counts for `new` too. Only the counts show that it counts once.
@@ -226,7 +229,7 @@ impl Checker {
     }
 
     pub fn deleting(&mut self, job: JobId) {
-        self.job(job).was_deleted = true;
+        self.job(self.first_id(job)).was_deleted = true;
         self.referenced_until(self.clock.now());
     }
 
@@ -234,7 +237,7 @@ impl Checker {
     pub fn missed(&mut self, job: JobId) {
         let is_lost = self.is_lost(job.home());
         self.report.lost_homes += u64::from(is_lost);
-        let was_deleted = self.job(job).was_deleted || is_lost;
+        let was_deleted = self.job(self.first_id(job)).was_deleted || is_lost;
         self.demand(was_deleted, format_args!("P7: job {job} is gone, and nobody deleted it"));
     }
 
@@ -296,6 +299,20 @@ impl Checker {
         self.report.moved_jobs += u64::from(self.is_out(id.home()) && !self.is_lost(id.home()));
         let exceeded = self.exceeded(root);
         let now = self.clock.now();
+        // A stand-in is the one account of a job that the checker has not been told of.
+        if let Some(known) =
+            self.job_of(root).filter(|it| self.is_lost(it.home()) && !self.jobs.contains_key(&id))
+        {
+            self.leads_to(known, id);
+        }
+        let first = self.job(self.first_id(id));
+        let (was_cancelled, had_verdict) =
+            (first.was_cancelled, std::mem::replace(&mut first.has_any_verdict, true));
+        // A home that is lost may not have told its stand-in of the end.
+        assert!(!had_verdict || self.losses() > 0, "P6: job {id} has two verdicts");
+        if self.first_id(id) != id {
+            self.submitted.insert(root, id);
+        }
         let job = self.job(id);
         job.announced_at = now;
         assert!(job.verdict.replace(verdict.clone()).is_none(), "P6: job {id} has two verdicts");
@@ -306,7 +323,7 @@ impl Checker {
                 assert!(exceeded.is_empty(), "limits: job {id} is done, but over {exceeded:?}");
             }
             Verdict::Cancelled => {
-                assert!(job.was_cancelled, "P6: job {id} was cancelled by nobody");
+                assert!(was_cancelled, "P6: job {id} was cancelled by nobody");
                 self.report.cancelled += 1;
             }
             Verdict::Suspended { .. } => {

@@ -36,7 +36,9 @@ impl Identity {
         let mission = diary.borrow().mission.clone();
         self.sleep(mission.at.saturating_sub(self.shared.now())).await;
         while diary.borrow().mission.rounds > 0 {
-            if self.run_round(&mission, &diary).await.is_some() {
+            let notes = diary.borrow().suspensions.clone();
+            if self.guarding(mission.root, &notes, self.run_round(&mission, &diary)).await.is_some()
+            {
                 diary.borrow_mut().mission.rounds -= 1;
                 self.shared.checker().round_is_over();
             } else {
@@ -128,7 +130,7 @@ impl Identity {
             outputs = self.outputs(job).await?;
         }
         let status = self.wait(job).await?;
-        self.shared.checker().heard_verdict(job, asked_at);
+        self.shared.checker().heard_verdict(status.id, asked_at);
         if !mission.streams {
             outputs = self.outputs(job).await?;
         }

@@ -24,13 +24,15 @@ pub(super) struct Notes {
     begun: usize,
     /// A copy that is whole, and has yet to be resumed.
     copy: Option<Rc<Copy>>,
+    /// The last copy of a protected job.
+    pub backup: Option<Rc<Copy>>,
 }
 
-struct Copy {
-    id: u64,
-    cut: CutId,
-    mode: Mode,
-    pages: Vec<Page>,
+pub(super) struct Copy {
+    pub id: u64,
+    pub cut: CutId,
+    pub mode: Mode,
+    pub pages: Vec<Page>,
 }
 
 impl Identity {
@@ -47,6 +49,10 @@ impl Identity {
             let mut rng = self.shared.rng().fork();
             self.sleep(after + ms(pick(&mut rng, &[3, 30, 300])).mul_f64(rng.f64())).await;
             let call = rng.u64(..);
+            if self.shared.rewinds {
+                self.back_up_and_perhaps_rewind(root, job, call, notes).await;
+                continue;
+            }
             let Some(cut) = self.cut(job, call, mode).await else { break };
             let cannot_write = self.shared.checker().is_stormy() && one_in(&mut rng, 8);
             let pages = self.read(&cut).await.filter(|_| !cannot_write);
@@ -69,7 +75,7 @@ impl Identity {
     ) -> Option<Option<JobId>> {
         let Some(copy) = notes.borrow().copy.clone() else { return Some(None) };
         let resumed = match self.end_original(&copy).await {
-            true => self.load(root, &copy, &self.put_anew(&copy).await?).await.map(Some),
+            true => self.load(root, &copy, &self.put_anew(&copy).await?, None).await.map(Some),
             false => Some(None),
         };
         notes.borrow_mut().copy = None;
@@ -77,7 +83,7 @@ impl Identity {
     }
 
     /// Gives nothing if the job is over.
-    async fn cut(&self, job: JobId, call: u64, mode: Mode) -> Option<Cut> {
+    pub(super) async fn cut(&self, job: JobId, call: u64, mode: Mode) -> Option<Cut> {
         let mut since = self.shared.now();
         loop {
             let Reply::Suspension(progress) = self.order(job, Order::Cut { call, mode }).await?
@@ -102,7 +108,7 @@ impl Identity {
     }
 
     /// Gives nothing if the cut is lost meanwhile.
-    async fn read(&self, Cut { id: cut, parts }: &Cut) -> Option<Vec<Page>> {
+    pub(super) async fn read(&self, Cut { id: cut, parts }: &Cut) -> Option<Vec<Page>> {
         let (cut, mut pages) = (*cut, Vec::new());
         for &CutPart { bank, pages: count, .. } in parts {
             for page in 0..count {
@@ -144,7 +150,7 @@ impl Identity {
             || self.shared.checker().was_deleted(job)
     }
 
-    async fn put_anew(&self, copy: &Copy) -> Option<BTreeMap<TableId, Table>> {
+    pub(super) async fn put_anew(&self, copy: &Copy) -> Option<BTreeMap<TableId, Table>> {
         let mut tables = BTreeMap::new();
         for old in tables_of(&copy.pages) {
             self.shared.checker().busy_for(copy.cut.job, ms(0));
@@ -154,22 +160,26 @@ impl Identity {
     }
 
     /// Gives nothing if a late request of an earlier try has got in the way, or a bank was lost.
-    async fn load(
+    pub(super) async fn load(
         &self,
         root: TaskNo,
         copy: &Copy,
         tables: &BTreeMap<TableId, Table>,
+        rewinds: Option<JobId>,
     ) -> Option<JobId> {
         let Some(Page::Job(record)) = copy.pages.first() else { return None };
         let mut loader = Loader::new(Head {
+            rewinds,
             copy: copy.id,
             job: (**record).clone(),
-            call: copy.id,
+            call: if rewinds.is_some() { self.shared.rng().u64(..) } else { copy.id },
             program: None,
             options: Default::default(),
         });
         let (held, mut job) = (Vec::from_iter(tables.values().cloned()), None);
-        self.shared.checker().deleting(copy.cut.job);
+        if rewinds.is_none() {
+            self.shared.checker().deleting(copy.cut.job);
+        }
         let mut catch_up = async |loader: &mut Loader| {
             while let Some(request) = loader.request() {
                 self.sleep(ms(if loader.must_pause() { 10 } else { 0 })).await;
@@ -179,7 +189,11 @@ impl Identity {
                 };
                 use resumption::Progress::{Ended, Loading, Whole};
                 if let Loading { job: new, .. } | Whole(new) | Ended(new) = progress {
-                    self.shared.checker().resuming(root, copy.cut.job, new);
+                    match rewinds {
+                        None => self.shared.checker().resuming(root, copy.cut.job, new),
+                        Some(_) if progress == Whole(new) => {}
+                        Some(_) => self.shared.checker().rewinding(root, copy.cut.job, new),
+                    }
                     job = Some(new);
                 }
                 loader.handle(progress);
@@ -200,12 +214,13 @@ impl Identity {
         job
     }
 
-    async fn order(&self, job: JobId, order: Order) -> Option<Reply> {
+    pub(super) async fn order(&self, job: JobId, order: Order) -> Option<Reply> {
         self.shared.checker().pausing(job);
         let (_, answer) = self.ask_home(Query::Request(Request::Suspend(job, order).into())).await;
         match answer {
             Answer::Reply(reply) => return Some(reply),
             Answer::Refused(Refusal::CutGone) => self.shared.checker().report.lost_cuts += 1,
+            Answer::Refused(Refusal::Rewinding) => {}
             _ => self.shared.checker().missed(job),
         }
         None

@@ -37,7 +37,7 @@ pub struct Job {
     pub(super) id: JobId,
     name: String,
     /// The last that its bank has said of it.
-    latest: Arc<Mutex<JobStatus>>,
+    pub(super) latest: Arc<Mutex<JobStatus>>,
 }
 
 /// The best offer to one of a job's bounds.
@@ -127,13 +127,15 @@ impl Job {
             shared,
             parked: Default::default(),
             settings: Default::default(),
+            rewinds: 0,
+            protection: None,
         };
         Job::new(client, status)
     }
 
-    /// Its id, which is never reused.
+    /// Its id, which is never reused. After a [rewind](Job::protect) its next status brings another, and both lead to it.
     pub fn id(&self) -> JobId {
-        self.id
+        self.latest.lock().id
     }
 
     /// The name that it was submitted under.
@@ -210,7 +212,7 @@ impl Job {
         let progress = |status: JobStatus| (status.parked.tasks, status.tally);
         let before = progress(self.status()?);
         let is_idle = || {
-            let answers = self.client.query_every_bank(Query::IsBusyWith(self.id))?;
+            let answers = self.client.query_every_bank(Query::IsBusyWith(self.id()))?;
             Ok::<_, Error>(answers.iter().all(|(_, it)| matches!(it, Some(Answer::IsBusy(false)))))
         };
         // A task may go from a bank that has yet to answer to one that has answered.

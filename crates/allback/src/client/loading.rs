@@ -39,10 +39,11 @@ impl<'a> Load<'a> {
         copy: u64,
         job: records::Job,
         program: Option<Likeness>,
+        rewinds: Option<JobId>,
     ) -> Result<Load<'a>, Error> {
         check_name(&job.name)?;
-        let options = (*client.2).clone();
-        let head = Head { copy, job, call: new_call()?, program, options };
+        let options = client.job_options();
+        let head = Head { copy, job, call: new_call()?, program, options, rewinds };
         let (name, loader) = (head.job.name.clone(), Loader::new(head));
         let mut load = Load { client, name, loader, reminder: JoinSet::new() };
         load.catch_up(&Handles::new())?;
@@ -52,6 +53,11 @@ impl<'a> Load<'a> {
     /// Whether the job has had all of its pages, from this client or another.
     pub fn is_whole(&self) -> bool {
         matches!(self.loader.progress(), Some(Progress::Whole(_)))
+    }
+
+    /// Whether nothing has been made of the copy, and nothing is in its way.
+    pub fn may_begin(&self) -> bool {
+        self.loader.progress() == Some(Progress::Absent)
     }
 
     /// The job, once it has been made.

@@ -37,17 +37,21 @@ impl Job {
         pages.flatten()
     }
 
-    fn lines_after(&self, cursors: &mut BTreeMap<BankId, Cursor>) -> Result<Vec<Line>, Error> {
+    fn lines_after(
+        &self,
+        cursors: &mut BTreeMap<(JobId, BankId), Cursor>,
+    ) -> Result<Vec<Line>, Error> {
+        let job = self.id();
         let answers = self.client.ask_every_bank(|id, bank| {
-            let after = cursors.get(&id).copied().unwrap_or_default();
-            let query = Query::Lines { job: self.id, after };
+            let after = cursors.get(&(job, id)).copied().unwrap_or_default();
+            let query = Query::Lines { job, after };
             async move { bank.ask(query).await }
         })?;
         let mut all = Vec::new();
         for (bank, answer) in answers {
             match answer {
                 Some(Answer::Lines(lines, cursor)) => {
-                    cursors.insert(bank, cursor);
+                    cursors.insert((job, bank), cursor);
                     all.extend(lines);
                 }
                 _ => tracing::warn!("bank {bank} did not answer, and may have more output"),

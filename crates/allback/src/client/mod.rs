@@ -2,6 +2,7 @@
 
 mod awaited;
 mod background;
+mod backups;
 mod download;
 mod drain;
 mod homes;
@@ -47,6 +48,7 @@ use tokio::time::timeout;
 
 pub use self::awaited::Awaited;
 use self::background::Background;
+pub use self::backups::{BackupFlags, Backups};
 pub use self::download::Downloaded;
 use self::homes::{Homes, reach_home, until_at_home};
 pub use self::job::{Best, Job, Lemma, Unread};
@@ -72,7 +74,7 @@ const FIRST_PATIENCE: Duration = Duration::from_millis(300);
 /// it. Its own table references do not, and also end if the cluster does not hear from it for a
 /// few seconds: see [`Error::Fenced`].
 #[derive(Clone)]
-pub struct Client(Arc<ClientState>, Manner, Arc<JobOptions>);
+pub struct Client(Arc<ClientState>, Manner, Arc<JobOptions>, Option<Arc<Backups>>);
 
 /// How a client submits jobs.
 #[derive(Clone, Copy, Default)]
@@ -135,6 +137,7 @@ impl Client {
             }),
             Manner::default(),
             Arc::default(),
+            None,
         ))
     }
 
@@ -143,7 +146,7 @@ impl Client {
     pub fn reconnect(&self) -> Result<Client, Error> {
         let options = self.0.options.clone();
         Client::connect(ClientOptions { join: self.0.first_bank_addresses(), ..options })
-            .map(|new| Client(new.0, self.1, self.2.clone()))
+            .map(|new| Client(new.0, self.1, self.2.clone(), self.3.clone()))
     }
 
     // Gains: one bad task costs only itself, and not the hours of its search. Off by default, since a
@@ -152,7 +155,7 @@ impl Client {
     /// The same client, but a job that it submits [parks](JobStatus::parked) each task that is given up, and
     /// goes on with the rest. It cannot be done until those are [retried](Job::retry).
     pub fn parking_failures(&self) -> Client {
-        Client(self.0.clone(), Manner { parks: true, ..self.1 }, self.2.clone())
+        Client(self.0.clone(), Manner { parks: true, ..self.1 }, self.2.clone(), self.3.clone())
     }
 
     /// The same client, but each job that it submits or resumes gets these settings.
@@ -167,7 +170,7 @@ impl Client {
     /// # Ok(()) }
     /// ```
     pub fn with_job_options(&self, options: JobOptions) -> Client {
-        Client(self.0.clone(), self.1, options.into())
+        Client(self.0.clone(), self.1, options.into(), self.3.clone())
     }
 
     /// Starts a job with `task` as its first task. When this returns, the job is saved.
@@ -401,6 +404,7 @@ impl Client {
         let (payload, tables) = payload::encode_first_task(task)?;
         let (type_name, kind) = shape::type_of(task)?;
         check_name(name).and(check_name(&type_name))?;
+        self.check_place(name, None)?;
         let owner = std::env::var("ALLBACK_OWNER").ok().filter(|owner| !owner.is_empty());
         let request = Request::Submit {
             name: name.into(),
@@ -415,7 +419,7 @@ impl Client {
             call: Some(call),
             earliest: Vec::new(),
             sticky: task.sticky_key().map(StickyKey::of),
-            options: JobOptions::clone(&self.2).of_client(owner, self.0.security.name()).into(),
+            options: self.job_options().of_client(owner, self.0.security.name()).into(),
             patience_ms: self.1.patience.map(|it| it.as_millis().try_into().unwrap_or(u64::MAX)),
         };
         // Here, since getting an identity may wait for the thread that the future runs on.
@@ -427,8 +431,14 @@ impl Client {
             client.0.submissions.note_end(call, &result);
             let id = result?;
             run::attend(&client, id);
-            Ok(Job::submitted(&client, id, &name))
+            Job::submitted(&client, id, &name).with_its_backups()
         })
+    }
+
+    fn job_options(&self) -> JobOptions {
+        let mut options = JobOptions::clone(&self.2);
+        options.is_protected = self.3.is_some();
+        options
     }
 
     /// That of a first task's tables, or of the whole of a shipped task.

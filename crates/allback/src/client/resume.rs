@@ -6,12 +6,13 @@ use std::time::UNIX_EPOCH;
 
 use allback_place::{Location, PlaceError, Saved, Storage};
 use allback_protocol::settings::{JobOptions, JobSettings};
-use allback_protocol::status::Verdict;
-use allback_protocol::suspension::records::Page;
+use allback_protocol::status::{JobStatus, Verdict};
+use allback_protocol::suspension::records::{self, Page};
 use allback_protocol::tables::Likeness;
 use allback_protocol::{BankId, TableId};
 
 use super::loading::Load;
+use super::suspend::{origin, origin_of};
 use super::{Client, Job};
 use crate::node::{Identity, import_tables};
 use crate::{Error, Refusal, TableRef, payload};
@@ -51,14 +52,43 @@ impl Client {
         options: ResumeOptions,
         digest: Option<[u8; 32]>,
     ) -> Result<Job, Error> {
+        let job = self.read_copy(from, options.program.as_ref(), |identity, saved| {
+            resume(self, identity, saved, &options, digest.map(Likeness::of))
+        });
+        job?.with_its_backups()
+    }
+
+    /// Has the copy at a place take over from a protected `job`. Says no if another client is at that, or if it is not needed any more.
+    pub(super) fn rewind(&self, job: &JobStatus, from: Location) -> Result<bool, Error> {
+        self.read_copy(from, None, |identity, saved| {
+            if !saved.is_of(&origin(job)) {
+                return Err(PlaceError::OtherJob(saved.storage().to_string()).into());
+            }
+            let record = self.0.background.wait(first_page(saved))?;
+            let load = Load::new(self, saved.id(), (*record).clone(), None, Some(job.id))?;
+            if !load.may_begin() {
+                return Ok(false);
+            }
+            build(self, identity, saved, load, record, None)?;
+            Ok(self.job_with_id(job.id)?.id() != job.id)
+        })
+    }
+
+    /// Starts over after a fence, and when a later copy has replaced the one that was being read.
+    fn read_copy<T>(
+        &self,
+        from: Location,
+        program: Option<&TableRef>,
+        read: impl Fn(&Arc<Identity>, &mut Saved) -> Result<T, Error>,
+    ) -> Result<T, Error> {
         let background = &self.0.background;
         let storage = background.wait(Storage::open(from))?;
         loop {
             let identity = self.identity()?;
             // A fence has voided it for good, so it would not help to start over.
-            identity.check(&Vec::from_iter(options.program.iter().map(|it| it.handle.clone())))?;
+            identity.check(&Vec::from_iter(program.map(|it| it.handle.clone())))?;
             let mut saved = background.wait(Saved::open(&storage))?;
-            match resume(self, &identity, &mut saved, &options, digest.map(Likeness::of)) {
+            match read(&identity, &mut saved) {
                 Err(Error::Fenced) => {}
                 Err(Error::Place(PlaceError::Damaged { .. }))
                     if background.wait(saved.is_replaced())? => {}
@@ -75,21 +105,18 @@ fn resume(
     ResumeOptions { name, program }: &ResumeOptions,
     likeness: Option<Likeness>,
 ) -> Result<Job, Error> {
-    let background = &client.0.background;
-    let Some(Page::Job(mut record)) = background.wait(next_page(saved))? else {
-        return Err(Error::NotResumed("its copy does not begin with a job".into()));
-    };
-    let is_shipped = record.first_task.kind.is_shipped(&record.first_task.type_name);
-    if program.is_some() && !is_shipped {
+    let mut record = client.0.background.wait(first_page(saved))?;
+    if program.is_some() && !is_shipped(&record) {
         return Err(Refusal::NotShipped.into());
     }
     record.name = name.clone().unwrap_or(record.name);
-    let look = |program| Load::new(client, saved.id(), (*record).clone(), program);
+    client.check_place(&record.name, Some(origin_of(&record.name, record.submitted_unix_ms)))?;
+    let look = |program| Load::new(client, saved.id(), (*record).clone(), program, None);
     let likeness = match (program, likeness) {
         (Some(program), None) => identity.likeness(std::slice::from_ref(&program.handle))?,
         _ => likeness,
     };
-    let (mut load, is_repeat) = match look(likeness) {
+    let (load, is_repeat) = match look(likeness) {
         Err(Error::Refused(Refusal::NameTaken)) if likeness.is_some() => {
             (Some(look(None)?).filter(Load::is_whole).ok_or(Refusal::NameTaken)?, false)
         }
@@ -99,6 +126,20 @@ fn resume(
         return program.iter().try_for_each(|it| mend(&job, it, is_repeat)).map(|()| job);
     }
     check_deadline(record.settings.clone(), &client.2)?;
+    let job = build(client, identity, saved, load, record, program.as_ref())?;
+    program.iter().try_for_each(|_| job.retry()).map(|()| job)
+}
+
+/// Puts the tables of a copy, and gives a `load` all of its pages. The first, with that `record`, has been read.
+fn build(
+    client: &Client,
+    identity: &Arc<Identity>,
+    saved: &mut Saved,
+    mut load: Load,
+    record: Box<records::Job>,
+    program: Option<&TableRef>,
+) -> Result<Job, Error> {
+    let (background, is_shipped) = (&client.0.background, is_shipped(&record));
     background.wait(saved.check_records())?;
     let index = background.wait(saved.index())?;
     // Another job here may have a table of the same short id, and a worker's own program may keep things under that. A
@@ -110,7 +151,7 @@ fn resume(
     let handle = |old| tables.get(&old).map(|it| it.handle.clone());
 
     load.add(Page::Job(record), handle, keeps)?;
-    let (job, mut unsent) = (load.job().ok_or(Error::Protocol)?, program.as_ref());
+    let (job, mut unsent) = (load.job().ok_or(Error::Protocol)?, program);
     while let Some(page) =
         background.wait(next_page(saved)).or_else(|it| load.abandon().and(Err(it)))?
     {
@@ -121,8 +162,11 @@ fn resume(
         }
         load.add(page, handle, keeps)?;
     }
-    let job = load.finish()?;
-    program.iter().try_for_each(|_| job.retry()).map(|()| job)
+    load.finish()
+}
+
+fn is_shipped(job: &records::Job) -> bool {
+    job.first_task.kind.is_shipped(&job.first_task.type_name)
 }
 
 /// A job whose deadline has passed would fail at once, but only after all of its tables had been copied.
@@ -146,6 +190,13 @@ fn mend(job: &Job, program: &TableRef, is_repeat: bool) -> Result<(), Error> {
             "this copy has been resumed here before, and has ended as {}: delete that job first",
             verdict.word()
         ))),
+    }
+}
+
+async fn first_page(saved: &mut Saved) -> Result<Box<records::Job>, Error> {
+    match next_page(saved).await? {
+        Some(Page::Job(record)) => Ok(record),
+        _ => Err(Error::NotResumed("its copy does not begin with a job".into())),
     }
 }
 

@@ -74,7 +74,12 @@ impl Client {
             let time = text.to_str().and_then(|text| humantime::parse_duration(text).ok());
             time.filter(|&time| time >= LEAST_PATIENCE).ok_or(Error::BadPatience)
         })?;
-        Ok(Client(self.0.clone(), Manner { patience: Some(patience), ..self.1 }, self.2.clone()))
+        Ok(Client(
+            self.0.clone(),
+            Manner { patience: Some(patience), ..self.1 },
+            self.2.clone(),
+            self.3.clone(),
+        ))
     }
 }
 

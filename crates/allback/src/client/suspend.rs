@@ -106,8 +106,12 @@ async fn make_room(storage: &Storage, job: &JobStatus) -> bool {
 }
 
 /// What tells a job from any other in the world. It stays the same when the job is resumed.
-fn origin(job: &JobStatus) -> Vec<u8> {
-    [&job.submitted_unix_ms.to_le_bytes(), job.name.as_bytes()].concat()
+pub(super) fn origin(job: &JobStatus) -> Vec<u8> {
+    origin_of(&job.name, job.submitted_unix_ms)
+}
+
+pub(super) fn origin_of(name: &str, submitted_unix_ms: u64) -> Vec<u8> {
+    [&submitted_unix_ms.to_le_bytes(), name.as_bytes()].concat()
 }
 
 /// What comes of a job that has ended. If it was suspended to this very place, the call is a repeat.

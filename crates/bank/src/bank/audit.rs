@@ -107,6 +107,7 @@ impl Bank {
             ("names", self.names.remembered(&self.directory)),
             ("settings of jobs", self.settings.remembered()),
             ("heavy jobs", self.heavy.jobs().len()),
+            ("stand-ins", self.stand_ins.len()),
             ("loads", self.loads.jobs().len()),
             ("embargoes", self.loads.embargoes.jobs().count()),
             ("tables", self.catalog.len()),

@@ -23,6 +23,7 @@ impl Bank {
     pub(super) fn end_early(&mut self, job: JobId, verdict: Verdict) {
         if self.jobs.end_early(job, verdict) {
             self.cancel_job(job);
+            super::rewind::note_fate(self, job);
         }
     }
 

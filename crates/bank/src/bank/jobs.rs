@@ -3,6 +3,8 @@
 //! A job gets one verdict, when its account closes, and that never changes. Until it is deleted it keeps a
 //! share of each table that its results refer to.
 
+pub(super) mod protection;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use allback_credit::{Ledger, Share};
@@ -21,6 +23,7 @@ use allback_protocol::task::{Counters, Kind, Output, Tally};
 use allback_protocol::{BankId, JobId, TableId};
 use serde::{Deserialize, Serialize};
 
+use self::protection::{Protected, Protection};
 use super::homes::deleted::{Deleted, Forgotten};
 use super::marks;
 use super::offers::Offers;
@@ -57,6 +60,8 @@ pub(crate) struct Jobs {
     /// Whether new ones are, since the disks have no room for them.
     #[serde(default)]
     pub are_refused: bool,
+    #[serde(default)]
+    protected: Protected,
 }
 
 /// A job, from its submission until it is deleted.
@@ -104,6 +109,11 @@ pub(crate) struct Job {
     /// The age that its last copy says it has.
     #[serde(default)]
     copied_at_age_ms: u64,
+    #[serde(default)]
+    protection: Option<Box<Protection>>,
+    /// How often it has gone back to a backup.
+    #[serde(default)]
+    rewinds: u64,
 }
 
 /// The parts of a job that may be too large for one message.
@@ -141,6 +151,25 @@ enum Phase {
 }
 
 impl FirstTask {
+    /// That of a job which is built from its record.
+    pub fn recorded(job: &records::Job) -> FirstTask {
+        let records::FirstTask { type_name, kind, payload, likeness, call } =
+            job.first_task.clone();
+        let (keeps_lemmas, parks, (tables, extra_slots)) =
+            (job.keeps_lemmas, job.parks, Default::default());
+        FirstTask {
+            type_name,
+            kind,
+            payload,
+            tables,
+            likeness,
+            keeps_lemmas,
+            parks,
+            call,
+            extra_slots,
+        }
+    }
+
     /// The client has drawn it, as it submitted the task.
     pub fn mark(&self) -> Mark {
         Mark(self.call.unwrap_or(0) as u32)
@@ -202,6 +231,8 @@ impl Job {
             ref counters,
             shared,
             ref settings,
+            ref protection,
+            rewinds,
             // These have pages of their own, or follow from the rest.
             outputs: _,
             offers: _,
@@ -242,6 +273,8 @@ impl Job {
             slot_us,
             counters: counters.counters().map(|(name, counter)| (name.into(), counter)).collect(),
             shared,
+            rewinds,
+            era: protection.as_ref().map(|it| it.era),
         }
     }
 
@@ -302,7 +335,7 @@ impl Job {
             id,
             name: self.name.clone(),
             settings: self.settings.clone(),
-            verdict: self.verdict().cloned(),
+            verdict: self.shown_verdict().cloned(),
             submitted_unix_ms,
             elapsed_ms: ended.unwrap_or(unix_ms).saturating_sub(submitted_unix_ms),
             slot_seconds: self.slot_us as f64 / 1e6,
@@ -313,6 +346,8 @@ impl Job {
             results: self.outputs.len(),
             shared: self.shared,
             parked: Default::default(),
+            rewinds: self.rewinds,
+            protection: self.protection().map(Protection::status),
         }
     }
 
@@ -451,7 +486,11 @@ impl Jobs {
     /// How many jobs, tables and bounds there are to look through.
     pub(super) fn items(&self) -> usize {
         let inside = self.by_id.values().map(|job| job.tables.len() + job.offers.bounds().len());
-        self.by_id.len() + self.by_name.len() + self.awaited.len() + inside.sum::<usize>()
+        self.by_id.len()
+            + self.by_name.len()
+            + self.awaited.len()
+            + self.protected.len()
+            + inside.sum::<usize>()
     }
 
     /// Every share that a result holds, with the name of its job.
@@ -544,6 +583,8 @@ impl Jobs {
             settings,
             informed: BTreeSet::new(),
             copied_at_age_ms: 0,
+            protection: None,
+            rewinds: 0,
         };
         self.bytes += job.bytes();
         self.running += 1;
@@ -558,7 +599,10 @@ impl Jobs {
     /// Takes a job out, for the successor of a bank that retires.
     pub(super) fn take(&mut self, id: JobId) -> Option<Job> {
         let job = self.by_id.remove(&id)?;
-        self.by_name.remove(&job.name);
+        if job.is_shown() {
+            self.by_name.remove(&job.name);
+        }
+        self.protected.remove(id, &job);
         self.bytes -= job.bytes();
         self.running -= usize::from(job.verdict().is_none());
         self.awaited.remove(&id);
@@ -568,7 +612,8 @@ impl Jobs {
     /// Undoes that, at the successor.
     pub(super) fn adopt(&mut self, id: JobId, job: Job) {
         let replaced = self.named(&job.name).and_then(|it| self.get(it)?.resumed?.replaces);
-        if replaced != Some(id) {
+        self.protected.add(id, &job);
+        if replaced != Some(id) && job.is_shown() {
             self.by_name.insert(job.name.clone(), id);
         }
         self.bytes += job.bytes();
@@ -672,6 +717,7 @@ impl Jobs {
         (job.phase, job.unix_ms.1) = (Phase::Over(verdict.clone()), Some(unix_ms));
         self.running -= 1;
         self.awaited.remove(&id);
+        job.shown_verdict()?;
         Some(EventKind::Verdict { job: id, name: job.name.clone(), verdict })
     }
 
@@ -680,7 +726,7 @@ impl Jobs {
         &mut self,
         id: JobId,
     ) -> Result<impl Iterator<Item = Share> + use<>, Refusal> {
-        if self.is_open(id) {
+        if self.is_open(id) || self.get(id).is_some_and(Job::is_stranded) {
             return Err(Refusal::StillRunning);
         }
         let job = self.by_id.remove(&id).inspect(|job| {
@@ -692,8 +738,10 @@ impl Jobs {
             }
             self.bytes -= job.bytes();
             self.files.forget(id, &job.outputs);
+            self.protected.remove(id, job);
             job.first_task
                 .call
+                .filter(|_| job.is_shown())
                 .inspect(|&call| self.deleted.add(call, id, &job.name, &mut self.forgotten));
         });
         Ok(job.into_iter().flat_map(|job| job.tables.into_values().chain(job.offers.into_shares())))

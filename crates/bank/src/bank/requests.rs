@@ -20,7 +20,7 @@ use super::jobs::FirstTask;
 use super::pins::Pin;
 use super::remote_call::Purpose;
 use super::task::Task;
-use super::{Bank, Effect, homes, resume, settings};
+use super::{Bank, Effect, homes, resume, rewind, settings};
 
 impl Bank {
     pub(super) fn serve(&mut self, worker: WorkerId, role: Role, requests: Vec<Request>) {
@@ -122,11 +122,12 @@ impl Bank {
     pub(super) fn serve_at_home(
         &mut self,
         client: WorkerId,
-        request: Request,
+        mut request: Request,
         made_by: u64,
         shares: &mut Vec<Share>,
     ) -> Result<(Reply, Option<Share>), Refusal> {
         homes::check(self, request.matter().unwrap_or(Matter::Jobs(BankId::FIRST)))?;
+        rewind::redirect(self, &mut request)?;
         let with = |share: Share, extent| (Reply::Table(share.account(), extent), Some(share));
         let reply = match request {
             Request::Submit {
@@ -180,6 +181,7 @@ impl Bank {
             }
             Request::Cancel(job) => {
                 self.end_early(job, Verdict::Cancelled);
+                rewind::give_up(self, job, Some(Verdict::Cancelled));
                 Reply::Ok
             }
             Request::Retry(job) | Request::Update(job, _) | Request::SetProgram { job, .. }
@@ -207,6 +209,7 @@ impl Bank {
                 self.changes.note(Subject::Program(job), self.position);
                 self.jobs.programs().set(job, extent, shares)?;
                 resume::note_new_program(self, job);
+                rewind::begin_era(self, job);
                 self.parts.stir(job);
                 super::suspend::outdate(self, job);
                 Reply::Ok
@@ -215,7 +218,11 @@ impl Bank {
                 let (share, extent) = self.jobs.programs().split(job, &mut self.ledger)?;
                 return Ok(with(share, extent));
             }
-            Request::Update(job, options) => settings::update(self, job, &options)?,
+            Request::Update(job, options) => {
+                let reply = settings::update(self, job, &options)?;
+                rewind::tell_first_bank(self, job);
+                reply
+            }
             Request::Delete(job) => self.delete(job)?,
             Request::Resume(order) => Reply::Resumption(resume::serve(self, order, shares)?),
             Request::Suspend(job, order) => super::suspend::obey(self, job, order)?,
@@ -302,6 +309,10 @@ impl Bank {
         self.jobs.open(id, name, first_task, settings, self.events.unix_ms);
         settings::adopt(self, id);
         self.jobs.start_clock(id, self.clock.now_ms(), 0);
+        if options.is_protected {
+            rewind::protect(self, id)?;
+            self.loads.hold(id, self.clock.now_ms());
+        }
         self.totals.tasks_logged += 1;
         self.place_here(Place::Anywhere, task);
         Ok(Reply::Job(id))
@@ -316,7 +327,7 @@ impl Bank {
     }
 
     pub(super) fn delete(&mut self, job: JobId) -> Result<Reply, Refusal> {
-        let name = self.jobs.get(job).map(|it| it.name().to_owned());
+        let name = self.jobs.get(job).filter(|it| it.is_shown()).map(|it| it.name().to_owned());
         self.deferred.give_back(self.jobs.delete(job)?.chain(self.lemmas.forget(job)));
         let unused = name.filter(|name| self.jobs.named(name).is_none());
         unused.into_iter().for_each(|name| self.names.remove(self.id, Name::Job(name)));

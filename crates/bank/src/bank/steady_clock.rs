@@ -48,6 +48,7 @@ impl Bank {
         let ends = self.queues.set_aside.due_at().into_iter().chain(self.standings.review_at());
         let ends = ends.chain(self.suspensions.due_at(now_ms));
         let ends = ends.chain(self.loads.first_due().map(|(at_ms, _)| at_ms));
+        let ends = ends.chain(self.loads.first_hold_ends());
         // The time since the last entry goes with its leader, and a job of long tasks would pass for new.
         let young = self.jobs.least_age_ms(now_ms).filter(|&age_ms| age_ms < 2 * SPANS_MS.1);
         let tick = young.map(|age_ms| (age_ms / 64).max(250));

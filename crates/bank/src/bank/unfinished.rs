@@ -63,7 +63,7 @@ impl UnfinishedTasks {
 /// Those of a job whose home this is. Tasks between two banks are counted by neither, but 0 would look like a verdict.
 pub(super) fn of_job(bank: &Bank, job: JobId) -> u64 {
     if !bank.jobs.is_open(job) {
-        return 0;
+        return bank.jobs.is_awaited(job).into();
     }
     let part = bank.parts.get(job);
     let held = bank.identities.live.values().map(|it| it.tasks.counts().of(job) as u64);

@@ -36,6 +36,7 @@ impl Bank {
             sums,
             jobs,
             loads,
+            stand_ins,
             early_payloads,
             shared,
             catalog,
@@ -92,6 +93,7 @@ impl Bank {
             + shared.bytes()
             + jobs.bytes()
             + loads.bytes()
+            + stand_ins.bytes()
             + contents.bytes()
             + channels.bytes()
             + (catalog.len() + pins.iter().len() + sums.len()) * RECORD_BYTES

@@ -183,7 +183,8 @@ impl Leader {
             }
             job
         };
-        let status = |id| bank.job_status(id, true).map(aged);
+        let status = |id| bank.job_status(jobs.current(id), true).map(aged);
+        let withholds = |id| jobs.get(jobs.current(id)).is_some_and(|it| it.withholds_results());
         Some(match query {
             &Query::Referral { wish, disk } => {
                 let wish = wish.filter(|&wish| bank.removal(wish).is_none());
@@ -238,7 +239,7 @@ impl Leader {
             }
             &Query::Waits(account) => Answer::Waits(waits::of(self, state, Some(account))),
             Query::Jobs { from } => {
-                let rest = jobs.from(*from).take(PAGE_ITEMS);
+                let rest = jobs.from(*from).filter(|(_, job)| job.is_shown()).take(PAGE_ITEMS);
                 let page = page(rest, |(_, job)| job.status_bytes());
                 Answer::Jobs(
                     page.filter_map(|(id, _)| bank.job_status(id, false)).map(aged).collect(),
@@ -247,25 +248,35 @@ impl Leader {
             Query::JobNamed(name) => {
                 Answer::Jobs(jobs.named(name).and_then(status).into_iter().collect())
             }
-            Query::Job { job, wait: true } | Query::Attend(job) if jobs.is_open(*job) => {
+            Query::Job { job, wait: true } | Query::Attend(job)
+                if jobs.is_awaited(jobs.current(*job)) =>
+            {
                 return None;
             }
             Query::Job { job, .. } | Query::Attend(job) => {
                 Answer::Jobs(status(*job).into_iter().collect())
             }
+            &Query::Outputs { job, .. } | &Query::Lemmas { job, .. } if withholds(job) => {
+                return None;
+            }
+            &Query::Lemma(job, _) if withholds(job) => Answer::Lemmas(Vec::new()),
             Query::Outputs { job: id, from } => {
-                let Some(job) = jobs.get(*id) else { return Some(Answer::Jobs(Vec::new())) };
+                let id = jobs.current(*id);
+                let Some(job) = jobs.get(id) else { return Some(Answer::Jobs(Vec::new())) };
                 if *from >= job.outputs().len() && job.verdict().is_none() {
                     return None;
                 }
-                let unread = jobs.outputs_since(*id, *from);
+                let unread = jobs.outputs_since(id, *from);
                 let page = page(unread, |it| it.payload.len() + 8 * (1 + it.tables.len()));
                 Answer::Outputs(page.collect())
             }
-            &Query::Lemmas { job, .. } | &Query::Lemma(job, _) if !jobs.contains(job) => {
+            &Query::Lemmas { job, .. } | &Query::Lemma(job, _)
+                if !jobs.contains(jobs.current(job)) =>
+            {
                 Answer::Jobs(Vec::new())
             }
             &Query::Lemmas { job, from } => {
+                let job = jobs.current(job);
                 if from >= state.bank.lemmas.len_of(job) && jobs.is_open(job) {
                     return None;
                 }
@@ -273,9 +284,9 @@ impl Leader {
                 Answer::Lemmas(state.bank.lemmas.read(job, from, read))
             }
             &Query::Lemma(job, key) => {
-                Answer::Lemmas(Vec::from_iter(state.bank.lemmas.get(job, key)))
+                Answer::Lemmas(Vec::from_iter(state.bank.lemmas.get(jobs.current(job), key)))
             }
-            Query::Best { job, name } => match jobs.get(*job) {
+            Query::Best { job, name } => match jobs.get(jobs.current(*job)) {
                 Some(job) => Answer::Outputs(job.offers().best(name).into_iter().collect()),
                 None => Answer::Jobs(Vec::new()),
             },
@@ -373,6 +384,7 @@ impl Leader {
             workers,
             machines: self.reports.machines(),
             tables_short: self.tables_short(bank),
+            tables_lost: self.placer.without_copies(),
             tables_live: bank.catalog.len() as u64,
             table_bytes: bank.catalog.bytes(),
             pins: bank.pins.iter().take(PAGE_ITEMS).map(|(name, ..)| name.into()).collect(),
@@ -396,7 +408,8 @@ fn admit(bank: &crate::Bank, query: &Query) -> Result<(), Refusal> {
         | Best { job, .. }
         | Lemmas { job, .. }
         | Lemma(job, _)
-            if !bank.jobs.contains(*job) && bank.directory.is_lost(job.home()) =>
+            if !bank.jobs.contains(bank.jobs.current(*job))
+                && bank.directory.is_lost(job.home()) =>
         {
             Err(Refusal::Lost(job.home()))
         }

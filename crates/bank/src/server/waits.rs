@@ -25,15 +25,23 @@ pub(super) fn of(leader: &Leader, state: &ServerState, only: Option<AccountId>) 
     }
     waits.extend(state.bank.unmatched(only));
     let troubles = state.bank.parked_jobs().chain(state.bank.troubles());
-    let troubles = state.bank.loads.unfinished().map(|job| (job, Need::RestOfCopy)).chain(troubles);
+    let jobs = &state.bank.jobs;
+    let loads =
+        state.bank.loads.unfinished().filter(|&it| jobs.get(it).is_some_and(|it| it.is_shown()));
+    let troubles = loads.map(|job| (job, Need::RestOfCopy)).chain(troubles);
+    let troubles = crate::bank::rewind::needs(&state.bank).chain(troubles);
     let troubles = troubles.filter(|(job, _)| only.is_none_or(|it| it == *job));
     for (job, need) in troubles.take(MAX_TROUBLED) {
         waits.push(Wait { bank: state.bank.id, account: Some(job), need });
     }
     waits.extend(leader.placer.shortage().map(|need| Wait::of_bank(state.bank.id, need)));
-    for table in leader.placer.missed() {
+    for (table, account) in leader.placer.missed() {
         let Some(record) = state.bank.catalog.get(table) else { continue };
-        waits.push(Wait::of_bank(state.bank.id, Need::Copy(table, record.disks.clone())));
+        waits.push(Wait {
+            bank: state.bank.id,
+            account,
+            need: Need::Copy(table, record.disks.clone()),
+        });
     }
     waits.extend(leader.duplicate_disks.needs().map(|need| Wait::of_bank(state.bank.id, need)));
     waits.extend(leader.duplicate_banks.waits());

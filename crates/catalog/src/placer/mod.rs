@@ -214,13 +214,18 @@ impl Placer {
             ToCatalog::Locate(table) | ToCatalog::Find(table) => {
                 let passes_on = matches!(message, ToCatalog::Locate(_));
                 if let Some(record) = self.look_up(from, table, catalog) {
-                    if record.disks.iter().all(|&disk| self.disk_list.by_disk(disk).is_none()) {
+                    if self.has_no_copy(record) {
                         if catalog.is_written_off(table, record) {
                             return self.answer(from, table, Answer::Lost);
                         }
-                        self.missed.note(table, now);
+                        self.missed.note(table, None, now);
                     }
                     self.locate(from, table, record, passes_on, now);
+                }
+            }
+            ToCatalog::Awaited(table, job) => {
+                if catalog.get(table).is_some_and(|it| self.has_no_copy(it)) {
+                    self.missed.note(table, Some(job), now);
                 }
             }
             // The server answers these itself if it can, since only the bank has the list.
@@ -370,9 +375,20 @@ impl Placer {
         }
     }
 
-    /// Some of the tables that readers have long been asking for, with no copy on a live worker.
-    pub fn missed(&self) -> impl Iterator<Item = TableId> {
-        self.missed.for_long()
+    /// Some of the tables that readers have long been asking for, with no copy on a live worker. Each
+    /// job whose tasks are among those readers comes with at least one.
+    pub fn missed(&self) -> impl Iterator<Item = (TableId, Option<allback_protocol::JobId>)> {
+        self.missed.for_long().into_iter()
+    }
+
+    /// How many saved tables had no copy on a live worker, in the last sweep.
+    pub fn without_copies(&self) -> u64 {
+        let last = self.next_census.as_ref().map(|it| &it.0).or(self.census.as_ref());
+        last.map_or(0, |it| it.lost).min(self.tables)
+    }
+
+    fn has_no_copy(&self, record: &Record) -> bool {
+        record.disks.iter().all(|&disk| self.disk_list.by_disk(disk).is_none())
     }
 
     /// What puts have long been lacking, if anything.
@@ -665,6 +681,7 @@ impl Placer {
         let full = Redundancy::full(self.placement.copies);
         let is_short = full.count(self.disk_list.staying_among(&record.disks)) < full.copies;
         self.sweep.census.short += u64::from(is_short && record.digest.is_some());
+        self.sweep.census.lost += u64::from(self.has_no_copy(record) && record.digest.is_some());
         let staying = record.disks.iter().filter(|&&it| !is_short && self.disk_list.stays(it));
         for &(worker, _) in staying.filter_map(|&disk| self.disk_list.by_disk(disk)) {
             self.sweep.census.rely_on(worker);

@@ -118,6 +118,9 @@ fn banks_table(cluster: &ClusterStatus) -> String {
     if let short @ 1.. = cluster.banks.iter().map(|bank| bank.tables_short).sum() {
         text += &format!("\nTables that are short of copies: {}.", count(short));
     }
+    if let lost @ 1.. = cluster.banks.iter().map(|bank| bank.tables_lost).sum() {
+        text += &format!("\nTables without any copy on a live worker: {}.", count(lost));
+    }
     let mut loans = allback::status::TakeBacks::default();
     cluster.banks.iter().for_each(|bank| loans += bank.totals.loans_taken_back);
     if loans != Default::default() {
@@ -166,7 +169,9 @@ fn jobs_table(jobs: &[JobStatus]) -> String {
             owner => format!("{} ({owner})", job.name),
         };
         let (unfinished, cost) = (count(job.unfinished), format!("{:.1}", job.slot_seconds));
-        [name, tasks, unfinished, depth, count(job.results), cost, job::state(job)]
+        let rewinds =
+            if job.rewinds > 0 { format!(" (rewinds: {})", job.rewinds) } else { String::new() };
+        [name, tasks, unfinished, depth, count(job.results), cost, job::state(job) + &rewinds]
     });
     let head = ["JOB", "TASKS", "UNFINISHED", "DEPTH", "RESULTS", "SLOT-SECONDS", "STATE"];
     table([head.map(Into::into)].into_iter().chain(rows))

@@ -48,6 +48,7 @@ fn search(cluster: &Cluster, seed: u64) -> Result<Report> {
         "Searching {tasks} tasks that share {TABLES} tables, for a proof {depth} deep."
     ));
     let workload = Workload::Search(Search {
+        backups: Default::default(),
         tasks: TASKS,
         depth: Some(DEPTH),
         task_ms: 0.0,

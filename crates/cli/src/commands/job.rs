@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use allback::status::{JobStatus, Verdict, Wait};
-use allback::{Client, ClientOptions, DynamicTask, Job};
+use allback::{BackupFlags, Client, ClientOptions, DynamicTask, Job};
 use allback_protocol::text::{indented, one_line};
 use allback_prover::{Program, Shipped, Start};
 use anyhow::{Context, Result, bail};
@@ -30,6 +30,7 @@ pub struct Name {
 }
 
 #[derive(clap::Args)]
+#[command(mut_arg("back_up_to", |arg| arg.requires("wait")))]
 pub struct SubmitArgs {
     #[command(flatten)]
     job: Name,
@@ -44,6 +45,8 @@ pub struct SubmitArgs {
     /// Then do as `allback wait` does
     #[arg(long)]
     wait: bool,
+    #[command(flatten)]
+    backups: BackupFlags,
     // Parking gains that one bad task costs only itself. It is not the default, since a job with a
     // typo would run all its tasks and never end. Use it for a long search. See journal/parking.md.
     /// What to do with a task that keeps erring or crashing
@@ -115,6 +118,8 @@ pub struct WaitArgs {
     /// Stop waiting after this long, as in 90s or 2h. The job carries on
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     timeout: Option<Duration>,
+    #[command(flatten)]
+    backups: BackupFlags,
 }
 
 #[derive(clap::Args)]
@@ -132,7 +137,7 @@ pub fn submit(args: SubmitArgs, out: Output) -> Result<Exit> {
         // Once the job is on its way, giving up could not tell whether it has started.
         client.home_of(&args.job.name)?;
         let owner = args.owner.filter(|owner| !owner.is_empty());
-        let client = client.with_job_options(args.settings.options(owner));
+        let client = args.backups.apply(client.with_job_options(args.settings.options(owner)));
         let client = &match args.on_failure {
             OnFailure::Fail => client,
             OnFailure::Park => client.parking_failures(),
@@ -159,8 +164,10 @@ pub fn submit(args: SubmitArgs, out: Output) -> Result<Exit> {
                 client.submit(&args.job.name, &task)?
             }
         };
-        // Watching needs no identity, so a wait of days has no lease to keep.
-        client.leave();
+        // Watching needs no identity, so a wait of days has no lease to keep. Backups need one.
+        if args.backups.backups().is_none() {
+            client.leave();
+        }
         if args.wait {
             return follow(client, &job, None, out);
         }
@@ -182,8 +189,15 @@ pub fn put(program: &Program, client: &Client) -> Result<Shipped> {
 }
 
 pub fn wait(args: WaitArgs, out: Output) -> Result<Exit> {
-    let client = Client::connect(args.job.client)?;
-    follow(&client, &find(&client, &args.job.name)?, args.timeout, out)
+    let Some(backups) = args.backups.backups() else {
+        let client = Client::connect(args.job.client)?;
+        return follow(&client, &find(&client, &args.job.name)?, args.timeout, out);
+    };
+    with_client(args.job.client, move |client| {
+        let job = find(client, &args.job.name)?;
+        job.protect(backups)?;
+        follow(client, &job, args.timeout, out)
+    })
 }
 
 pub fn logs(LogsArgs { job, follow }: LogsArgs, out: Output) -> Result<Exit> {
@@ -300,6 +314,7 @@ pub fn to_text(job: &JobStatus) -> String {
     let if_any = [
         ("tasks unfinished", job.unfinished),
         ("tasks parked", job.parked.tasks),
+        ("rewinds", job.rewinds),
         ("runs replaced", tally.replaced.into()),
         ("shared goals", job.shared.goals),
         ("shared hits", job.shared.hits),
@@ -367,14 +382,14 @@ pub fn follow(client: &Client, job: &Job, timeout: Option<Duration>, out: Output
         let mut all = found.map(|result| result.map(News::Result)).chain(verdict);
         all.try_for_each(|news| results.send(news).ok())
     });
-    let (warnings, client, id) = (sender.clone(), client.clone(), job.id());
+    let (warnings, client, watched) = (sender.clone(), client.clone(), job.clone());
     thread::spawn(move || {
         // Otherwise a misspelt type would wait in silence.
         let mut looks = (0..).flat_map(|n| {
             thread::sleep(Duration::from_secs(1 << n.min(5)));
-            client.waits(id).unwrap_or_default()
+            client.waits(watched.id()).unwrap_or_default()
         });
-        let first = looks.find(|wait| wait.account == Some(id));
+        let first = looks.find(|wait| wait.account == Some(watched.id()));
         first.map(|wait| warnings.send(Ok(News::Wait(wait))).ok())
     });
     let reader = job.clone();
@@ -412,7 +427,9 @@ pub fn follow(client: &Client, job: &Job, timeout: Option<Duration>, out: Output
                 latest = status;
             }
             // This is told again and again, and the results so far come first.
-            News::Stalled(status) if printed < status.results || status.parked.tasks == 0 => {}
+            News::Stalled(status)
+                if printed < status.results && status.protection.is_none()
+                    || status.parked.tasks == 0 => {}
             News::Stalled(status) => {
                 let advice =
                     "only parked tasks are left: run `allback retry JOB` or `allback cancel JOB`";

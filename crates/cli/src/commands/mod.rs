@@ -21,12 +21,4 @@ pub mod suspend;
 pub mod up;
 pub mod worker;
 
-use std::time::Duration;
-
-/// Reads a time for clap: seconds, or with a unit as in `500ms` or `2m`.
-fn parse_time(text: &str) -> Result<Duration, String> {
-    match text.parse() {
-        Ok(seconds) => Duration::try_from_secs_f64(seconds).map_err(|error| error.to_string()),
-        Err(_) => humantime::parse_duration(text).map_err(|error| error.to_string()),
-    }
-}
+use allback::parse_time;

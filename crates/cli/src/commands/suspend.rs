@@ -3,7 +3,7 @@
 use std::ffi::OsString;
 use std::time::Duration;
 
-use allback::{Client, ClientOptions, JobCopy, ResumeOptions};
+use allback::{BackupFlags, Client, ClientOptions, JobCopy, ResumeOptions};
 use allback_protocol::text::one_line;
 use anyhow::Result;
 use bytesize::ByteSize;
@@ -34,6 +34,7 @@ pub struct SuspendArgs {
 }
 
 #[derive(clap::Args)]
+#[command(mut_arg("back_up_to", |arg| arg.requires("wait")))]
 pub struct ResumeArgs {
     /// The folder or S3 address that the job was suspended to
     place: OsString,
@@ -48,6 +49,8 @@ pub struct ResumeArgs {
     /// Then do as `allback wait` does
     #[arg(long)]
     wait: bool,
+    #[command(flatten)]
+    backups: BackupFlags,
     #[command(flatten)]
     client: ClientOptions,
     #[command(flatten)]
@@ -75,7 +78,8 @@ pub fn resume(args: ResumeArgs, out: Output) -> Result<Exit> {
     let program = args.program.read()?;
     let digest = program.as_ref().map(|it| it.digest(true).into());
     with_client(args.client, move |client| {
-        let client = &client.with_job_options(args.settings.options(args.owner));
+        let client =
+            &args.backups.apply(client.with_job_options(args.settings.options(args.owner)));
         let job = loop {
             let shipped = program.as_ref().map(|it| put(it, client)).transpose()?;
             let (name, program) = (args.name.clone(), shipped.map(|it| it.table().clone()));
@@ -85,8 +89,10 @@ pub fn resume(args: ResumeArgs, out: Output) -> Result<Exit> {
                 job => break job?,
             }
         };
-        // Watching needs no identity, so a wait of days has no lease to keep.
-        client.leave();
+        // Watching needs no identity, so a wait of days has no lease to keep. Backups need one.
+        if args.backups.backups().is_none() {
+            client.leave();
+        }
         if args.wait {
             return follow(client, &job, None, out);
         }

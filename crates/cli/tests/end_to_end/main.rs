@@ -62,6 +62,7 @@ mod reading;
 mod removals;
 mod replicas;
 mod resuming;
+mod rewinds;
 mod roles;
 mod runs;
 mod s3_server;

@@ -39,6 +39,12 @@ pub enum Order {
     Finish(JobId, u64),
     /// Cancels it, unless it has had all of its pages.
     Abandon(JobId),
+    /// Lets a job that runs [go back](Head::rewinds) to the copies that are made of it from now on.
+    Protect(JobId),
+    /// Says that such a copy is whole, which was begun in this [era](crate::status::Protection::era).
+    BackedUp(JobId, u64),
+    /// Says why a backup or a rewind has failed, for `status` to show.
+    Trouble(JobId, String),
 }
 
 /// Tells one copy of a job from any other.
@@ -56,6 +62,9 @@ pub struct Head {
     /// What is to differ from the settings that it had.
     #[serde(default)]
     pub options: JobOptions,
+    /// The protected job whose place it is to take, once it is whole. If that is no longer needed, it is whole at once.
+    #[serde(default)]
+    pub rewinds: Option<JobId>,
 }
 
 /// A page on its way to its job's home.
@@ -97,9 +106,13 @@ impl Order {
     pub(crate) fn matter(&self) -> Matter {
         match self {
             Order::Look(head) | Order::Begin(head) => Matter::of(&head.job.name),
-            Order::Ask(job) | Order::Add(job, _) | Order::Finish(job, _) | Order::Abandon(job) => {
-                Matter::Jobs(job.home())
-            }
+            Order::Ask(job)
+            | Order::Add(job, _)
+            | Order::Finish(job, _)
+            | Order::Abandon(job)
+            | Order::Protect(job)
+            | Order::BackedUp(job, _)
+            | Order::Trouble(job, _) => Matter::Jobs(job.home()),
         }
     }
 
@@ -108,6 +121,8 @@ impl Order {
             Order::Look(head) | Order::Begin(head) => head.job.first_task.payload.len(),
             Order::Add(_, parcel) => parcel.bytes(),
             Order::Ask(_) | Order::Finish(..) | Order::Abandon(_) => 0,
+            Order::Protect(_) | Order::BackedUp(..) => 0,
+            Order::Trouble(_, trouble) => trouble.len(),
         }
     }
 }

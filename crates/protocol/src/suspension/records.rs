@@ -73,6 +73,12 @@ pub struct Job {
     pub counters: BTreeMap<String, Counter>,
     /// What has come of its shared goals.
     pub shared: SharedTally,
+    /// How often it has gone back to a backup.
+    #[serde(default)]
+    pub rewinds: u64,
+    /// Its [era](crate::status::Protection::era), if it was protected.
+    #[serde(default)]
+    pub era: Option<u64>,
 }
 
 /// Enough to tell a repeated submission from a different one. It never runs, and keeps no table.

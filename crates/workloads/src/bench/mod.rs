@@ -227,6 +227,11 @@ impl<'a> Bench<'a> {
         Ok(Some(job))
     }
 
+    /// Has the next job be backed up, if the `flags` ask for that. Each job needs a place of its own.
+    pub(crate) fn back_up(&mut self, flags: &allback::BackupFlags) {
+        self.client = flags.apply(self.client.clone());
+    }
+
     /// Has the next job move to another cluster `after` so long. Gives the client and the fleet of that.
     pub(crate) fn plan_move(
         &mut self,

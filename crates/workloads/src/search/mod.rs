@@ -53,6 +53,9 @@ pub struct Search {
     /// Spawn children in a random order, so that nothing shows which of them continues a chain
     #[arg(long)]
     pub shuffle: bool,
+    /// Whether and how the job is backed up.
+    #[command(flatten)]
+    pub backups: allback::BackupFlags,
 }
 
 impl Search {
@@ -78,10 +81,15 @@ impl Search {
 
         let walked = tree.answer(tree.root(self.tasks, tables));
         let expected = Answer { results: self.needle.into(), ..walked };
+        bench.back_up(&self.backups);
         let job = bench.run_job(&Start { plan, tasks: self.tasks, tables }, expected)?;
         let proofs = job.results::<Proof>().collect::<Result<Vec<_>, _>>()?;
         bench.figure("proofs", proofs.len());
-        bench.figure("chains", chains::report(&job.status()?));
+        let status = job.status()?;
+        bench.figure("chains", chains::report(&status));
+        if status.protection.is_some() {
+            bench.figure("rewinds", status.rewinds);
+        }
         if proofs.iter().any(|proof| *proof != plan.proof()) {
             bench.problem(format!("the proof is wrong: {proofs:?}"));
         }

@@ -209,7 +209,7 @@ pub(super) fn accept(bank: &mut Bank, piece: Piece) {
 
 pub(super) fn accept_record(bank: &mut Bank, id: JobId, Record { job, age_ms }: Record) {
     // A suspended job shares its name with one that has failed to replace it.
-    if bank.jobs.named(job.name()).is_none() {
+    if job.is_shown() && bank.jobs.named(job.name()).is_none() {
         bank.names.add(bank.id, Name::Job(job.name().into()));
     }
     bank.jobs.adopt(id, *job);
@@ -222,6 +222,7 @@ pub(super) fn accept_record(bank: &mut Bank, id: JobId, Record { job, age_ms }: 
 /// At the first bank, which answers for the names and jobs of `from` after this.
 pub(super) fn inherit(bank: &mut Bank, from: BankId, stage: Removal) {
     bank.names.inherit(from, stage.is_loss());
+    bank.stand_ins.forget(from);
     if !stage.is_loss() {
         return;
     }

@@ -266,6 +266,9 @@ impl Bank {
             membership.written_off_in.iter().filter(|(_, version)| **version > before.version);
         let tables = membership.tables_written_off_in.iter().filter(|it| *it.1 > before.version);
         self.catalog.write_off(new.map(|(&disk, _)| disk), &tables.map(|(&it, _)| it).collect());
+        if membership.losses() > before.losses() {
+            super::rewind::strand_all(self);
+        }
         for (&bank, &stage) in &membership.removals {
             let is_anew =
                 stage == Removal::HandingOver && membership.hand_overs > before.hand_overs;

@@ -67,11 +67,14 @@ impl Embargo {
 /// Lays and lifts embargoes. Call it in every entry, before any task is handed out.
 pub(in crate::bank) fn tend_embargoes(bank: &mut Bank) {
     let mut laid = std::mem::take(&mut bank.loads.embargoes.laid);
-    bank.loads.unfinished().for_each(|job| _ = laid.entry(job).or_default());
+    bank.loads.held.retain(|_, until_ms| bank.clock.now_ms() < *until_ms);
+    let held = bank.loads.held.keys().copied();
+    bank.loads.unfinished().chain(held).for_each(|job| _ = laid.entry(job).or_default());
     laid.retain(|&job, told| {
         // One that was cut short keeps its embargo until its tasks are all dropped.
         let resumed = bank.jobs.get(job).and_then(|it| it.resumed());
-        let lasts = bank.jobs.is_open(job) && resumed.is_some_and(|it| !it.is_whole);
+        let lasts = bank.jobs.is_open(job) && resumed.is_some_and(|it| !it.is_whole)
+            || bank.loads.held.contains_key(&job);
         for other in Vec::from_iter(bank.directory.others()) {
             if !lasts && told.contains_key(&other) {
                 Embargo::Lift(job).send(bank, other);

@@ -37,7 +37,7 @@ use self::load::Load;
 pub(super) use self::seen_keys::SeenKeys;
 use super::deferred::Budget;
 use super::jobs::FirstTask;
-use super::{Bank, homes, marks};
+use super::{Bank, homes, marks, rewind};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Loads {
@@ -46,13 +46,16 @@ pub(crate) struct Loads {
     ending: BTreeSet<JobId>,
     #[serde(default)]
     pub embargoes: Embargoes,
+    /// The new jobs that are under an embargo until their first backup, or else until this time.
+    #[serde(default)]
+    held: BTreeMap<JobId, u64>,
 }
 
 /// What a job keeps of having been resumed, so that a repeat of that finds it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Resumed {
     copy: u64,
-    is_whole: bool,
+    pub is_whole: bool,
     /// The suspended job whose name it has taken. That is deleted once this is whole, or else gets its name back.
     #[serde(default)]
     pub replaces: Option<JobId>,
@@ -96,6 +99,28 @@ impl Loads {
         self.unfinished().map(|job| (self.by_job[&job].heard_ms + GIVE_UP_MS, job)).min()
     }
 
+    /// Keeps a new job from starting, so that it can go back to its very start.
+    pub(super) fn hold(&mut self, job: JobId, now_ms: u64) {
+        self.held.insert(job, now_ms + GIVE_UP_MS);
+    }
+
+    pub(super) fn release_hold(&mut self, job: JobId) {
+        self.held.remove(&job);
+    }
+
+    pub(super) fn first_hold_ends(&self) -> Option<u64> {
+        self.held.values().copied().min()
+    }
+
+    /// What the load of an understudy means to a `call`: its own, one to wait for, or one to replace.
+    pub(super) fn turn(&self, understudy: JobId, call: u64, now_ms: u64) -> Progress {
+        match self.by_job.get(&understudy) {
+            Some(load) if load.call == call => load.progress(),
+            Some(load) if now_ms < load.heard_ms + SILENCE_MS => Progress::Waiting,
+            _ => Progress::Absent,
+        }
+    }
+
     /// If the job has a load, that takes no more pages.
     pub(super) fn end(&mut self, job: JobId) {
         self.ending.extend(self.contains(job).then_some(job));
@@ -128,7 +153,7 @@ pub(super) fn serve(
         Order::Look(head) => look(bank, &head),
         Order::Begin(head) => match look(bank, &head)? {
             Progress::Absent => begin(bank, *head),
-            Progress::Waiting => {
+            Progress::Waiting if head.rewinds.is_none() => {
                 let replaced = bank.jobs.named(&head.job.name).expect("it is waited for");
                 // Two calls that did not wait would cancel each other's jobs for ever.
                 let load = bank.loads.by_job.get(&replaced);
@@ -139,6 +164,9 @@ pub(super) fn serve(
             }
             progress => Ok(progress),
         },
+        Order::Protect(job) => rewind::protect(bank, job),
+        Order::BackedUp(job, era) => Ok(rewind::note_backup(bank, job, era)),
+        Order::Trouble(job, trouble) => Ok(rewind::note_trouble(bank, job, &trouble)),
         Order::Ask(job) => advance(bank, job, |_, _| Ok(())),
         Order::Abandon(job) => {
             if let Progress::Loading { .. } = progress_of(bank, job)? {
@@ -156,6 +184,7 @@ pub(super) fn serve(
             if let Some(replaced) = resumed.replaces.take() {
                 bank.delete(replaced).expect("it had its verdict when the load began");
             }
+            rewind::take_over(bank, job);
             Ok(())
         }),
     }
@@ -217,20 +246,27 @@ pub(super) fn release(bank: &mut Bank, budget: &mut Budget) {
     }
 }
 
-fn look(
-    bank: &Bank,
-    Head { copy, job: record, call, program, options }: &Head,
-) -> Result<Progress, Refusal> {
+fn look(bank: &Bank, head: &Head) -> Result<Progress, Refusal> {
+    let Head { copy, job: record, call, program, options, rewinds } = head;
+    if let Some(old) = *rewinds {
+        return rewind::look(bank, old, head);
+    }
     let Some(id) = bank.jobs.named(&record.name) else { return Ok(Progress::Absent) };
     let job = bank.jobs.get(id).expect("it has a name");
     let is_same_search = job.origin() == record.first_task.call;
-    let is_same_copy = job
-        .resumed()
-        .is_some_and(|it| it.copy == *copy && (program.is_none() || it.program == *program));
+    let is_same_program =
+        program.is_none() || job.resumed().is_some_and(|it| it.program == *program);
+    let is_same_copy = is_same_program && job.resumed().is_some_and(|it| it.copy == *copy);
+    // A client that takes over repeats the call that began the job, whose place has later copies by now.
+    let takes_over = options.is_protected
+        && is_same_program
+        && options.fit_owner(&job.settings.owner)
+        && job.has_backup(*copy, record);
     let replace = Ok(if job.verdict().is_some() { Progress::Absent } else { Progress::Waiting });
     match progress_of(bank, id) {
         _ if job.is_suspended() => job.check_successor(record).and(replace),
         Ok(Progress::Ended(_)) => replace,
+        Ok(Progress::Whole(_)) | Err(_) if takes_over => Ok(Progress::Whole(id)),
         Ok(Progress::Whole(_)) if !options.fit_owner(&job.settings.owner) => {
             Err(Refusal::NameTaken)
         }
@@ -243,23 +279,25 @@ fn look(
 
 fn begin(
     bank: &mut Bank,
-    Head { copy, job: record, call: owner, program, options }: Head,
+    Head { copy, job: mut record, call: owner, mut program, mut options, rewinds }: Head,
 ) -> Result<Progress, Refusal> {
+    if let Some(leading) = rewinds {
+        if !rewind::prepare(bank, leading, &mut record) {
+            return Ok(Progress::Whole(leading));
+        }
+        program = bank.jobs.get(leading).and_then(|it| it.resumed()?.program);
+        options = Default::default();
+    }
     let named = bank.jobs.named(&record.name).and_then(|it| bank.jobs.get(it));
     // The suspended job that a failed load was to replace is about to get its name back.
     if let Some(suspended) = named.and_then(|it| bank.jobs.get(it.resumed()?.replaces?)) {
         suspended.check_successor(&record)?;
     }
-    let records::Job { name, first_task, keeps_lemmas, parks, counters, .. } = record;
-    let records::FirstTask { type_name, kind, payload, likeness, call } = first_task;
-    if counters.keys().chain([&name, &type_name]).any(|name| name.len() > MAX_NAME_BYTES) {
+    let first = FirstTask::recorded(&record);
+    let records::Job { name, keeps_lemmas, counters, .. } = record;
+    if counters.keys().chain([&name, &first.type_name]).any(|name| name.len() > MAX_NAME_BYTES) {
         return Err(Refusal::Oversized);
     }
-    let (tables, extra_slots) = Default::default();
-    #[rustfmt::skip]
-    let first = FirstTask {
-        type_name, kind, payload, tables, likeness, keeps_lemmas, parks, call, extra_slots,
-    };
     let settings = JobSettings { updates: 0, ..record.settings }.with(&options, bank.wall_ms())?;
     bank.jobs.check_room(&first, &bank.rules)?;
     if keeps_lemmas && bank.lemmas.is_full(&bank.rules) {
@@ -270,8 +308,8 @@ fn begin(
     {
         bank.delete(failed)?;
     }
-    let replaces = bank.jobs.named(&name);
-    if replaces.is_none() {
+    let replaces = bank.jobs.named(&name).filter(|_| rewinds.is_none());
+    if bank.jobs.named(&name).is_none() {
         bank.names.add(bank.id, Name::Job(name.clone()));
     }
 
@@ -283,6 +321,12 @@ fn begin(
     report.slot_us = record.slot_us;
     counters.iter().for_each(|(name, &counter)| report.counters.count(name, counter));
     bank.jobs.open(job, name, first, settings, record.submitted_unix_ms);
+    bank.jobs.set_rewinds(job, record.rewinds);
+    match rewinds {
+        Some(leading) => rewind::cast(bank, job, leading),
+        None if options.is_protected => rewind::protect_resumed(bank, job, copy),
+        None => {}
+    }
     super::settings::adopt(bank, job);
     *bank.jobs.resumed_mut(job).expect("it is open") =
         Some(Resumed { copy, is_whole: false, replaces, program, memory_mib: 0 });

@@ -244,7 +244,14 @@ fn output(text: &str) -> Output {
 
 fn head(pages: &[Page]) -> Head {
     let Page::Job(job) = &pages[0] else { panic!("the job comes first") };
-    Head { copy: 1, job: (**job).clone(), call: 1, program: None, options: Default::default() }
+    Head {
+        copy: 1,
+        job: (**job).clone(),
+        call: 1,
+        program: None,
+        options: Default::default(),
+        rewinds: None,
+    }
 }
 
 /// Every task has the mark 1, and refers to `table`.
@@ -295,6 +302,8 @@ fn copy(table: TableId) -> Vec<Page> {
     let (type_name, payload, likeness, tally, shared) = Default::default();
     let job = Job {
         slot_us: 0,
+        rewinds: 0,
+        era: None,
         name: "job".into(),
         first_task: FirstTask { type_name, kind: KIND, payload, likeness, call: Some(77) },
         keeps_lemmas: true,

@@ -1,0 +1,281 @@
+//! Backs a job up at intervals, and takes it back to its last backup after a loss.
+//!
+//! All that matters is kept at the job's home and at the place. So this may die at any step, and may run twice.
+
+use std::ffi::OsString;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use allback_place::{Draft, Location, PlaceError, Saved, Storage};
+use allback_protocol::JobId;
+use allback_protocol::commit::{Refusal, Request};
+use allback_protocol::resumption::Order;
+use allback_protocol::status::{JobStatus, Need};
+use allback_worker::Handles;
+
+use super::suspend::origin;
+use super::{Client, Job};
+use crate::Error;
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// A backup or rewind that has failed is tried again after this, at the latest.
+const RETRY_AFTER: Duration = Duration::from_secs(10);
+/// A new leader names no wait for some seconds.
+const LONGEST_GAP: Duration = Duration::from_secs(5);
+
+/// Where and how often a job is backed up, and when it goes back to its last backup.
+#[derive(Clone)]
+pub struct Backups {
+    to: Location,
+    every: Duration,
+    rewind_after: Duration,
+}
+
+impl Backups {
+    /// Long enough for a machine to restart with its disk.
+    pub const REWIND_AFTER: Duration = Duration::from_secs(60);
+
+    /// One backup at once, and another this long after the end of each. The place is a folder or an S3 address.
+    pub fn new(to: impl Into<Location>, every: Duration) -> Backups {
+        Backups { to: to.into(), every, rewind_after: Backups::REWIND_AFTER }
+    }
+
+    /// How long the job waits for a table without a copy, in place of [`Backups::REWIND_AFTER`].
+    pub fn rewind_after(self, rewind_after: Duration) -> Backups {
+        Backups { rewind_after, ..self }
+    }
+}
+
+/// The flags of a command that give [`Backups`].
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct BackupFlags {
+    /// While waiting, back the job up to this folder or S3 address, and take it back there after a loss. Its results
+    /// then come only with its verdict. See docs/rewinding.md
+    #[arg(long, value_name = "PLACE", requires = "every")]
+    back_up_to: Option<OsString>,
+    /// The time between two backups, as in 10m
+    #[arg(long, value_name = "TIME", value_parser = crate::parse_time, requires = "back_up_to")]
+    every: Option<Duration>,
+    /// How long the job waits for a table without a copy before it goes back [default: 1m]
+    #[arg(long, value_name = "TIME", value_parser = crate::parse_time, requires = "back_up_to")]
+    rewind_after: Option<Duration>,
+}
+
+impl BackupFlags {
+    /// What they ask for, if they were given.
+    pub fn backups(&self) -> Option<Backups> {
+        let backups = Backups::new(self.back_up_to.as_ref()?, self.every?);
+        Some(backups.rewind_after(self.rewind_after.unwrap_or(Backups::REWIND_AFTER)))
+    }
+
+    /// The same client, [with those backups](Client::with_backups) if there are any.
+    pub fn apply(&self, client: Client) -> Client {
+        self.backups().map(|it| client.with_backups(it)).unwrap_or(client)
+    }
+}
+
+impl Client {
+    /// The same client, but each job that it submits or resumes is [protected](Job::protect) from its start.
+    ///
+    /// A new job's first task waits for the first backup, though for at most a minute.
+    ///
+    /// ```no_run
+    /// # fn run(client: allback::Client) -> Result<(), allback::Error> {
+    /// let backups = allback::Backups::new("s3://bucket/proof", std::time::Duration::from_secs(600));
+    /// let status = client.with_backups(backups).submit_json("proof", "goal", "{}")?.wait()?;
+    /// # Ok(()) }
+    /// ```
+    pub fn with_backups(&self, backups: Backups) -> Client {
+        Client(self.0.clone(), self.1, self.2.clone(), Some(backups.into()))
+    }
+
+    /// Refuses this client's place for backups if it cannot be reached, or has the copy of any job but that of this `name`.
+    /// `resumed` is the origin of a job that is about to get the name.
+    pub(super) fn check_place(&self, name: &str, resumed: Option<Vec<u8>>) -> Result<(), Error> {
+        let Some(backups) = &self.3 else { return Ok(()) };
+        let storage = self.0.background.wait(Storage::create(backups.to.clone()))?;
+        let saved = match self.0.background.wait(Saved::open(&storage)) {
+            Err(PlaceError::Empty(_) | PlaceError::Damaged { .. }) => return Ok(()),
+            saved => saved?,
+        };
+        let own = match resumed.ok_or(()).or_else(|()| Ok(origin(&self.job(name)?.latest.lock()))) {
+            Err(Error::Refused(
+                Refusal::NoSuchJob | Refusal::Lost(_) | Refusal::PerhapsLost(_),
+            )) => None,
+            origin => Some(origin?),
+        };
+        match own.is_some_and(|it| saved.is_of(&it)) {
+            true => Ok(()),
+            false => Err(PlaceError::OtherJob(storage.to_string()).into()),
+        }
+    }
+}
+
+impl Job {
+    /// Backs it up from now on, and takes it back to its last backup when it has waited too long for a table
+    /// without a copy, or a bank has been written off. To all clients it stays one job, with one verdict.
+    ///
+    /// That is done in the background, until the verdict or until the client [leaves](Client::leave). Any client can
+    /// take over by the same call, and several may be at it together. A backup that fails is logged as a warning, and
+    /// is among the job's [waits](Client::waits) until one succeeds.
+    ///
+    /// From now on no further result or lemma can be read before the verdict, since a rewind could take it back.
+    pub fn protect(&self, backups: Backups) -> Result<(), Error> {
+        let status = self.status()?;
+        if status.verdict.is_some() {
+            return Ok(());
+        }
+        self.client.check_may_change()?;
+        self.client.0.background.wait(async {
+            let storage = Storage::create(backups.to.clone()).await?;
+            Draft::begin(&storage, &status.name, &origin(&status)).await?.tidy().await
+        })?;
+        self.order(Order::Protect(self.id))?;
+        self.start_keepers(backups.into())
+    }
+
+    /// Does that for a job that its client has just submitted or resumed, if the client is one [with backups](Client::with_backups).
+    pub(super) fn with_its_backups(self) -> Result<Job, Error> {
+        self.client.3.clone().map_or(Ok(()), |backups| self.start_keepers(backups)).map(|()| self)
+    }
+
+    /// A backup waits for a table that is lost, so another thread must watch for that.
+    fn start_keepers(&self, backups: Arc<Backups>) -> Result<(), Error> {
+        let steps: [(&str, Step); 2] =
+            [("backups", Keeper::back_up_if_due), ("rewinds", Keeper::rewind_if_due)];
+        for (name, step) in steps {
+            let keeper = Keeper { job: self.clone(), backups: backups.clone() };
+            thread::Builder::new().name(name.into()).spawn(move || keeper.repeat(step))?;
+        }
+        Ok(())
+    }
+
+    fn order(&self, order: Order) -> Result<(), Error> {
+        self.client.request(Request::Resume(order), Handles::new()).map(drop)
+    }
+}
+
+struct Keeper {
+    job: Job,
+    backups: Arc<Backups>,
+}
+
+type Step = fn(&Keeper, &mut Pace, JobStatus);
+
+/// When a thread of a [`Keeper`] is next to act.
+#[derive(Default)]
+struct Pace {
+    /// When its last try ended, how long it is to rest after that, and in which era that was.
+    rest: Option<(Instant, Duration, Option<u64>)>,
+    /// When the job was first and last seen to wait for a table, under this id.
+    starved: Option<(JobId, Instant, Instant)>,
+}
+
+impl Pace {
+    fn rests(&self, era: Option<u64>) -> bool {
+        self.rest.is_some_and(|(since, time, then)| then == era && since.elapsed() < time)
+    }
+}
+
+impl Keeper {
+    fn repeat(&self, step: Step) {
+        let mut pace = Pace::default();
+        while !self.has_left() {
+            match self.job.status() {
+                Ok(status) if status.verdict.is_none() => step(self, &mut pace, status),
+                Ok(_) | Err(Error::Refused(Refusal::NoSuchJob)) => return,
+                Err(error) => return self.warn(format_args!("it is no longer backed up: {error}")),
+            }
+            _ = self.job.wait_timeout(LOOK_EVERY);
+        }
+    }
+
+    fn back_up_if_due(&self, pace: &mut Pace, status: JobStatus) {
+        let era = status.protection.as_ref().map(|it| it.era);
+        if pace.rests(era) || status.protection.is_some_and(|it| it.is_stranded) {
+            return;
+        }
+        let (job, Backups { to, every, .. }) = (&self.job, &*self.backups);
+        let is_wanted = || {
+            let latest = job.latest.lock();
+            latest.id == status.id && latest.verdict.is_none() && !self.has_left()
+        };
+        let outcome = match era {
+            None => job.order(Order::Protect(job.id)),
+            Some(era) => (job.client.copy_job_while(job.name(), to.clone(), None, &is_wanted))
+                .and_then(|_| job.order(Order::BackedUp(job.id, era))),
+        };
+        let rest = match outcome {
+            Ok(()) => *every,
+            Err(Error::Refused(Refusal::Rewinding)) => Duration::ZERO,
+            Err(error) => {
+                if job.status().is_ok() && is_wanted() {
+                    self.complain(format!(
+                        "a backup has failed, and any earlier one stays: {error}"
+                    ));
+                }
+                RETRY_AFTER.min(*every)
+            }
+        };
+        pace.rest = Some((Instant::now(), rest, era));
+    }
+
+    fn rewind_if_due(&self, pace: &mut Pace, status: JobStatus) {
+        let cause = if status.protection.as_ref().is_some_and(|it| it.is_stranded) {
+            "a bank was written off"
+        } else if self.has_starved(pace, &status) {
+            "it waits for a table without a copy"
+        } else {
+            return;
+        };
+        if pace.rests(None) {
+            return;
+        }
+        match self.job.client.rewind(&status, self.backups.to.clone()) {
+            Ok(false) => {}
+            Ok(true) => {
+                self.warn(format_args!("it has gone back to its last backup, since {cause}"))
+            }
+            Err(error) => {
+                // The home forgets an understudy that fails, and tells of the reason itself.
+                if !matches!(error, Error::Refused(Refusal::NoSuchJob)) {
+                    self.complain(format!("{cause}, but it cannot go back to a backup: {error}"));
+                }
+                pace.rest = Some((Instant::now(), RETRY_AFTER, None));
+            }
+        }
+    }
+
+    /// Whether the job waits for a table without a copy, and has for long enough.
+    fn has_starved(&self, pace: &mut Pace, status: &JobStatus) -> bool {
+        let waits = self.job.client.waits(status.id).unwrap_or_default();
+        if !waits
+            .iter()
+            .any(|it| it.account == Some(status.id) && matches!(it.need, Need::Copy(..)))
+        {
+            return false;
+        }
+        let now = Instant::now();
+        let unbroken =
+            pace.starved.filter(|&(id, _, last)| id == status.id && now < last + LONGEST_GAP);
+        let (_, first, _) = *pace.starved.insert((status.id, unbroken.map_or(now, |it| it.1), now));
+        now - first >= self.backups.rewind_after
+    }
+
+    fn has_left(&self) -> bool {
+        *self.job.client.0.has_left.borrow()
+    }
+
+    /// Tells the log, and whoever looks at the cluster's status.
+    fn complain(&self, trouble: String) {
+        self.warn(format_args!("{trouble}"));
+        _ = self.job.order(Order::Trouble(self.job.id, trouble));
+    }
+
+    fn warn(&self, what: std::fmt::Arguments) {
+        if !self.has_left() {
+            tracing::warn!("job {}: {what}", allback_protocol::text::one_line(self.job.name()));
+        }
+    }
+}

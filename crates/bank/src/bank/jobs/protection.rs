@@ -1,0 +1,192 @@
+//! What a job that can [go back to a backup](crate::bank::rewind) keeps, and which of its accounts clients see.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use allback_protocol::goal::GoalKey;
+use allback_protocol::status::{self, EventKind, Verdict};
+use allback_protocol::suspension::records;
+use allback_protocol::{JobId, codec};
+use serde::{Deserialize, Serialize};
+
+use super::{Job, Jobs, Phase};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(in crate::bank) struct Protection {
+    /// Each copy says in which era it was cut. One of another era may lack results that have been read, or have
+    /// another program.
+    pub era: u64,
+    /// The copy with which the era began, if the job was resumed then.
+    pub first_copy: Option<u64>,
+    pub has_backup: bool,
+    /// The ids that it had before its rewinds. Clients may still ask by any of them.
+    pub former: Vec<JobId>,
+    pub role: Role,
+    /// The job that is being built to take its place.
+    pub understudy: Option<JobId>,
+    /// Why the last backup or rewind failed, unless one has succeeded since.
+    pub trouble: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(in crate::bank) enum Role {
+    /// It has the name, and its verdict will be the job's.
+    Leading,
+    /// It has the name, but has been ended for a write-off. Clients see it as running.
+    Stranded,
+    /// It is being built to take this one's place. No client sees it.
+    Understudy(JobId),
+    /// Its place has been taken. No client sees it.
+    Replaced,
+}
+
+/// Finds the jobs that have a [`Protection`].
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Protected {
+    ids: BTreeSet<JobId>,
+    by_former_id: BTreeMap<JobId, JobId>,
+}
+
+impl Protection {
+    /// One whose era begins at this `position` of the job's home.
+    pub fn new(job: JobId, position: u64) -> Protection {
+        let (first_copy, has_backup, former, understudy, trouble) = Default::default();
+        let era = GoalKey::of(&codec::encode(&(job, position))).low;
+        Protection { era, first_copy, has_backup, former, role: Role::Leading, understudy, trouble }
+    }
+
+    pub(super) fn status(&self) -> status::Protection {
+        status::Protection {
+            era: self.era,
+            has_backup: self.has_backup,
+            is_stranded: self.role == Role::Stranded,
+            trouble: self.trouble.clone(),
+        }
+    }
+}
+
+impl Protected {
+    pub fn len(&self) -> usize {
+        self.ids.len() + self.by_former_id.len()
+    }
+
+    pub fn add(&mut self, id: JobId, job: &Job) {
+        if let Some(protection) = &job.protection {
+            self.ids.insert(id);
+            self.by_former_id.extend(protection.former.iter().map(|&former| (former, id)));
+        }
+    }
+
+    pub fn remove(&mut self, id: JobId, job: &Job) {
+        self.ids.remove(&id);
+        for former in job.protection.iter().flat_map(|it| &it.former) {
+            self.by_former_id.remove(former);
+        }
+    }
+}
+
+impl Job {
+    pub(in crate::bank) fn protection(&self) -> Option<&Protection> {
+        self.protection.as_deref()
+    }
+
+    pub(in crate::bank) fn role(&self) -> Role {
+        self.protection().map_or(Role::Leading, |it| it.role)
+    }
+
+    /// Whether it has its name, and is listed.
+    pub fn is_shown(&self) -> bool {
+        matches!(self.role(), Role::Leading | Role::Stranded)
+    }
+
+    /// The verdict that clients are told.
+    pub fn shown_verdict(&self) -> Option<&Verdict> {
+        self.verdict().filter(|_| self.role() == Role::Leading)
+    }
+
+    /// Whether a rewind could still take results back, so that none may be read.
+    pub fn withholds_results(&self) -> bool {
+        self.protection.is_some() && self.shown_verdict().is_none()
+    }
+
+    pub fn is_stranded(&self) -> bool {
+        self.role() == Role::Stranded
+    }
+
+    /// Whether it is protected, and nothing has decided its verdict.
+    pub(in crate::bank) fn may_rewind(&self) -> bool {
+        let is_whole = self.resumed.is_none_or(|it| it.is_whole);
+        let runs = self.role() == Role::Leading && self.fate().is_none() && is_whole;
+        self.protection.is_some() && (runs || self.is_stranded())
+    }
+
+    /// Whether this `copy`, which has that `record`, is one that it may go back to.
+    pub(in crate::bank) fn has_backup(&self, copy: u64, record: &records::Job) -> bool {
+        let is_of_era = |it: &Protection| record.era == Some(it.era) || it.first_copy == Some(copy);
+        record.first_task.call == self.origin() && self.protection().is_some_and(is_of_era)
+    }
+}
+
+impl Jobs {
+    /// The id under which a job goes on that once had this one.
+    pub fn current(&self, id: JobId) -> JobId {
+        self.protected.by_former_id.get(&id).copied().unwrap_or(id)
+    }
+
+    /// Whether there is such a job, and clients have yet to get its verdict.
+    pub fn is_awaited(&self, id: JobId) -> bool {
+        self.get(id).is_some_and(|it| it.shown_verdict().is_none())
+    }
+
+    pub fn protected(&self) -> impl Iterator<Item = (JobId, &Job)> {
+        self.protected.ids.iter().map(|&id| (id, &self.by_id[&id]))
+    }
+
+    /// Its former ids must stay as they are.
+    pub(in crate::bank) fn protection_mut(&mut self, id: JobId) -> Option<&mut Protection> {
+        self.by_id.get_mut(&id)?.protection.as_deref_mut()
+    }
+
+    pub(in crate::bank) fn protect(&mut self, id: JobId, protection: Protection) {
+        let job = self.by_id.get_mut(&id).expect("only a job that is here is protected");
+        if let Role::Understudy(leading) = protection.role {
+            self.by_name.insert(job.name.clone(), leading);
+        }
+        job.protection = Some(protection.into());
+        self.protected.add(id, job);
+    }
+
+    pub(in crate::bank) fn set_rewinds(&mut self, id: JobId, rewinds: u64) {
+        self.by_id.entry(id).and_modify(|job| job.rewinds = rewinds);
+    }
+
+    /// Gives an `understudy` the name, the ids and the protection of the job that it was built for.
+    pub(in crate::bank) fn swap(&mut self, old: JobId, understudy: JobId) {
+        let job = self.by_id.get_mut(&old).expect("an understudy ends with its job");
+        let protection = job.protection.as_mut().expect("it has an understudy");
+        let mut former = std::mem::take(&mut protection.former);
+        former.push(old);
+        (protection.understudy, protection.trouble) = (None, None);
+        let new =
+            Protection { former, role: Role::Leading, has_backup: true, ..(**protection).clone() };
+        protection.role = Role::Replaced;
+        self.by_name.insert(job.name.clone(), understudy);
+        job.patience_ms.inspect(|&ms| self.set_patience(understudy, ms));
+        self.protect(understudy, new);
+    }
+
+    /// A stranded job gets this `verdict`, or else that of its write-off. If its account has closed, gives the announcement.
+    pub(in crate::bank) fn give_up(
+        &mut self,
+        id: JobId,
+        verdict: Option<Verdict>,
+    ) -> Option<EventKind> {
+        let job = self.by_id.get_mut(&id).filter(|it| it.is_stranded())?;
+        job.protection.as_mut()?.role = Role::Leading;
+        if let (Phase::Ending(fate) | Phase::Over(fate), Some(verdict)) = (&mut job.phase, verdict)
+        {
+            *fate = verdict;
+        }
+        let verdict = job.verdict()?.clone();
+        Some(EventKind::Verdict { job: id, name: job.name.clone(), verdict })
+    }
+}

@@ -1,0 +1,285 @@
+//! Lets a **protected** job go back to a backup, and stay one job to its clients.
+//!
+//! A client [resumes](super::resume) the backup as an **understudy**, which has no name and which nobody sees. The entry that
+//! makes it whole also gives it the job's name and ids, and cancels the job's old account. Until then the job is untouched, so
+//! a client that dies leaves nothing to repair. No result can be read before the verdict, so none is ever taken back.
+//!
+//! A write-off **strands** each such job: its tasks are dropped, but it has no verdict until it is cancelled. The first bank
+//! keeps a **stand-in** for those of other homes, and strands that if the home is the bank that is lost.
+//! `journal/rewinds.md` has the reasons.
+
+use std::collections::BTreeMap;
+
+use allback_protocol::commit::{Refusal, Request};
+use allback_protocol::message::Lane;
+use allback_protocol::names::Name;
+use allback_protocol::resumption::{Head, Progress};
+use allback_protocol::status::{Need, Verdict};
+use allback_protocol::suspension::{self, records};
+use allback_protocol::{BankId, JobId};
+use serde::{Deserialize, Serialize};
+
+use super::channel::Item;
+use super::jobs::protection::{Protection, Role};
+use super::jobs::{FirstTask, Job};
+use super::{Bank, homes};
+
+/// About what a stand-in takes besides its first task.
+const STAND_IN_BYTES: usize = 1024;
+const MAX_TROUBLE_BYTES: usize = 500;
+
+/// At the first bank: the jobs that could go on without their homes, by home and name.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct StandIns(BTreeMap<(BankId, String), Box<StandIn>>);
+
+/// Enough of a job for clients to wait for it, and to rewind it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct StandIn {
+    record: records::Job,
+    /// With the job's present id among the former.
+    protection: Protection,
+}
+
+impl StandIns {
+    pub(super) fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.0.values().map(|it| STAND_IN_BYTES + it.record.first_task.payload.len()).sum()
+    }
+
+    pub(super) fn hear(&mut self, home: BankId, name: String, stand_in: Option<Box<StandIn>>) {
+        match stand_in {
+            Some(stand_in) => self.0.insert((home, name), stand_in),
+            None => self.0.remove(&(home, name)),
+        };
+    }
+
+    /// A bank has retired, and its jobs are here.
+    pub(super) fn forget(&mut self, home: BankId) {
+        self.0.retain(|(at, _), _| *at != home);
+    }
+}
+
+/// Addresses a client's request to the id that its job has now. Refuses what a rewind would undo.
+pub(super) fn redirect(bank: &Bank, request: &mut Request) -> Result<(), Refusal> {
+    use Request::{Cancel, Delete, KeepOutput, Retry, SetProgram, Suspend, Update};
+    let is_change = matches!(request, Retry(_) | Update(..) | SetProgram { .. });
+    let is_cut = matches!(
+        request,
+        Suspend(_, suspension::Order::Cut { .. } | suspension::Order::End { .. })
+    );
+    if let Cancel(id)
+    | Delete(id)
+    | Retry(id)
+    | Update(id, _)
+    | Suspend(id, _)
+    | SetProgram { job: id, .. }
+    | KeepOutput { job: id, .. } = request
+    {
+        *id = bank.jobs.current(*id);
+        if let Some(it) = bank.jobs.get(*id).and_then(Job::protection)
+            && (is_change && it.understudy.is_some()
+                || (is_change || is_cut) && it.role == Role::Stranded)
+        {
+            return Err(Refusal::Rewinding);
+        }
+    }
+    Ok(())
+}
+
+/// Withholds a job's results from now on, unless it has ended or is protected already.
+pub(super) fn protect(bank: &mut Bank, id: JobId) -> Result<Progress, Refusal> {
+    let id = bank.jobs.current(id);
+    let job = bank.jobs.get(id).ok_or_else(|| homes::why_missing(bank, id))?;
+    if job.protection().is_none() && job.fate().is_none() {
+        bank.jobs.protect(id, Protection::new(id, bank.position));
+    }
+    Ok(Progress::Whole(id))
+}
+
+/// The same for a job that is being resumed from this `copy`.
+pub(super) fn protect_resumed(bank: &mut Bank, id: JobId, copy: u64) {
+    let protection = Protection::new(id, bank.position);
+    bank.jobs.protect(id, Protection { first_copy: Some(copy), has_backup: true, ..protection });
+}
+
+/// A client has written a copy, which it began in this `era`.
+pub(super) fn note_backup(bank: &mut Bank, id: JobId, era: u64) -> Progress {
+    let id = bank.jobs.current(id);
+    if let Some(protection) = bank.jobs.protection_mut(id).filter(|it| it.era == era) {
+        (protection.has_backup, protection.trouble) = (true, None);
+        bank.loads.release_hold(id);
+        tell_first_bank(bank, id);
+    }
+    Progress::Whole(id)
+}
+
+/// A client has failed at a backup or a rewind.
+pub(super) fn note_trouble(bank: &mut Bank, id: JobId, trouble: &str) -> Progress {
+    let id = bank.jobs.current(id);
+    if let Some(protection) = bank.jobs.protection_mut(id) {
+        protection.trouble = Some(trouble[..trouble.floor_char_boundary(MAX_TROUBLE_BYTES)].into());
+    }
+    Progress::Whole(id)
+}
+
+/// What the protected jobs of this home need of an operator.
+pub(crate) fn needs(bank: &Bank) -> impl Iterator<Item = (JobId, Need)> {
+    bank.jobs.protected().filter(|(_, job)| job.may_rewind()).flat_map(|(id, job)| {
+        let trouble = job.protection().and_then(|it| it.trouble.clone()).map(Need::Backup);
+        job.is_stranded().then_some(Need::Rewind).into_iter().chain(trouble).map(move |it| (id, it))
+    })
+}
+
+/// A job has been given a program, which its backups lack.
+pub(super) fn begin_era(bank: &mut Bank, id: JobId) {
+    let era = Protection::new(id, bank.position).era;
+    if let Some(protection) = bank.jobs.protection_mut(id) {
+        (protection.era, protection.first_copy, protection.has_backup) = (era, None, false);
+        tell_first_bank(bank, id);
+    }
+}
+
+/// What is in the way of an understudy for the job that had the id `old`, or how far the call's own has come.
+pub(super) fn look(bank: &Bank, old: JobId, head: &Head) -> Result<Progress, Refusal> {
+    let id = bank.jobs.current(old);
+    let job = bank.jobs.get(id).ok_or_else(|| homes::why_missing(bank, old))?;
+    if id != old || !job.may_rewind() {
+        return Ok(Progress::Whole(id));
+    } else if job.name() != head.job.name || !job.has_backup(head.copy, &head.job) {
+        return Err(Refusal::NotItsBackup);
+    }
+    let understudy = job.protection().and_then(|it| it.understudy);
+    Ok(understudy
+        .map_or(Progress::Absent, |it| bank.loads.turn(it, head.call, bank.clock.now_ms())))
+}
+
+/// Gives the `record` of an understudy what its job must not forget. Says no if the job has ended instead.
+pub(super) fn prepare(bank: &mut Bank, id: JobId, record: &mut records::Job) -> bool {
+    let now = bank.jobs.get(id).expect("it was looked at").record(bank.clock.now_ms());
+    if now.settings.deadline_unix_ms.is_some_and(|at| at <= bank.wall_ms()) {
+        give_up(bank, id, None);
+        return false;
+    }
+    dismiss_understudy(bank, id);
+    (record.settings, record.rewinds) = (now.settings, now.rewinds.saturating_add(1));
+    record.slot_us = record.slot_us.max(now.slot_us);
+    true
+}
+
+/// Hides a job that has just been opened, until it takes the place of the `leading` one.
+pub(super) fn cast(bank: &mut Bank, understudy: JobId, leading: JobId) {
+    let protection = Protection::new(understudy, bank.position);
+    bank.jobs.protect(understudy, Protection { role: Role::Understudy(leading), ..protection });
+    bank.jobs.protection_mut(leading).expect("it may rewind").understudy = Some(understudy);
+}
+
+/// A resumed job has had all of its pages. If it is an understudy, it takes over.
+pub(super) fn take_over(bank: &mut Bank, id: JobId) {
+    if let Some(Role::Understudy(old)) = bank.jobs.get(id).map(Job::role) {
+        bank.jobs.swap(old, id);
+        bank.end_early(old, Verdict::Cancelled);
+        forget_if_unseen(bank, old);
+    }
+    tell_first_bank(bank, id);
+}
+
+/// Ends a stranded job, with this `verdict` or else as failed.
+pub(super) fn give_up(bank: &mut Bank, id: JobId, verdict: Option<Verdict>) {
+    if bank.jobs.get(id).is_some_and(Job::is_stranded) {
+        bank.jobs.give_up(id, verdict).into_iter().for_each(|it| bank.events.push(it));
+        note_fate(bank, id);
+    }
+}
+
+/// It has been decided how a job's account ends.
+pub(super) fn note_fate(bank: &mut Bank, id: JobId) {
+    bank.loads.release_hold(id);
+    let Some(job) = bank.jobs.get(id).filter(|it| it.protection().is_some()) else { return };
+    match job.role() {
+        Role::Leading => {
+            dismiss_understudy(bank, id);
+            tell_first_bank(bank, id);
+        }
+        Role::Understudy(leading) => {
+            let trouble = job.fate().and_then(Verdict::reason).map(String::from);
+            let protection = bank.jobs.protection_mut(leading);
+            if let Some(it) = protection.filter(|it| it.understudy == Some(id)) {
+                (it.understudy, it.trouble) = (None, trouble);
+            }
+        }
+        Role::Stranded | Role::Replaced => {}
+    }
+}
+
+/// No client would delete a job that it cannot see.
+pub(super) fn forget_if_unseen(bank: &mut Bank, id: JobId) {
+    if bank.jobs.get(id).is_some_and(|it| !it.is_shown() && it.verdict().is_some()) {
+        bank.delete(id).expect("it has a verdict");
+    }
+}
+
+/// A bank has been written off. Call this before anything can fail for that.
+///
+/// Which jobs had work there is known only after the recount, and some tasks may err for lost tables before. So all go back.
+pub(super) fn strand_all(bank: &mut Bank) {
+    let reason = "a bank was written off, and the job did not go back to a backup";
+    let strand = |bank: &mut Bank, id| {
+        bank.jobs.protection_mut(id).expect("it is protected").role = Role::Stranded;
+        bank.end_early(id, Verdict::Failed { reason: reason.into() });
+    };
+    let can_go_back =
+        |job: &Job| job.may_rewind() && job.protection().is_some_and(|it| it.has_backup);
+    for (id, goes_back) in
+        Vec::from_iter(bank.jobs.protected().map(|(id, it)| (id, can_go_back(it))))
+    {
+        dismiss_understudy(bank, id);
+        if goes_back {
+            strand(bank, id);
+        }
+    }
+    let lost = bank.stand_ins.0.extract_if(.., |(home, _), _| bank.directory.is_lost(*home));
+    for ((_, name), stand_in) in Vec::from_iter(lost) {
+        // It may have come here as its home retired.
+        if bank.jobs.named(&name).is_some() {
+            continue;
+        }
+        let (share, StandIn { record, protection }) = (bank.ledger.open(), *stand_in);
+        let (id, first) = (share.account(), FirstTask::recorded(&record));
+        bank.names.add(bank.id, Name::Job(name.clone()));
+        bank.jobs.open(id, name, first, record.settings, record.submitted_unix_ms);
+        bank.jobs.start_clock(id, bank.clock.now_ms(), record.age_ms);
+        bank.jobs.add_cost(id, record.slot_us);
+        bank.jobs.set_rewinds(id, record.rewinds);
+        bank.jobs.protect(id, protection);
+        strand(bank, id);
+        bank.ledger.give_back(share);
+    }
+}
+
+/// Brings a job's stand-in up to date, or withdraws it.
+pub(super) fn tell_first_bank(bank: &mut Bank, id: JobId) {
+    let Some(job) = bank.jobs.get(id).filter(|it| it.is_shown()) else { return };
+    let Some(protection) = job.protection() else { return };
+    // Nothing may follow a retiring bank's last word.
+    if bank.id == BankId::FIRST || bank.has_parted_with_tables() {
+        return;
+    }
+    let stand_in = (job.may_rewind() && protection.has_backup).then(|| {
+        let mut protection = Protection { understudy: None, ..protection.clone() };
+        protection.former.push(id);
+        let record = job.record(bank.clock.now_ms());
+        StandIn { record: records::Job { counters: BTreeMap::new(), ..record }, protection }.into()
+    });
+    let item = Item::StandIn(job.name().into(), stand_in);
+    bank.channels.with(BankId::FIRST).push(Lane::Credit, &item);
+    bank.channels.is_credit_urgent = true;
+}
+
+fn dismiss_understudy(bank: &mut Bank, id: JobId) {
+    if let Some(understudy) = bank.jobs.protection_mut(id).and_then(|it| it.understudy.take()) {
+        bank.end_early(understudy, Verdict::Cancelled);
+    }
+}

@@ -1,0 +1,198 @@
+//! Jobs that are backed up, and go back to their backups by themselves.
+
+use std::fs;
+use std::time::Duration;
+
+use allback::status::Need;
+use allback::{Backups, Client, Error, Job, PlaceError, Refusal, Verdict};
+use serde_json::Value;
+
+use crate::harness::*;
+use crate::tasks::{Do, Gate, pattern};
+use crate::time_limits::lone_worker;
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+/// `up` has at least one worker, and would start it again if it were killed.
+fn banks_alone(turn: &Turn, banks: u16) -> Up {
+    let up = Up::with_test_tasks(turn, &format!("--banks {banks} --workers 1"));
+    up.pids("worker").into_iter().for_each(|pid| signal(pid, libc::SIGSTOP));
+    let client = up.client();
+    eventually("it is fenced", || total(&client, |bank| bank.workers.len() as u64) == 0);
+    up
+}
+
+/// Three machines with disks and caches of their own. They are killed when this is dropped.
+fn machines(turn: &Turn, up: &Up, generation: &str) -> [Process; 3] {
+    [0, 1, 2].map(|n| {
+        let (mut worker, name) = (lone_worker(up), format!("{generation}{n}"));
+        worker.env("ALLBACK_DIR", turn.path(&name)).env("ALLBACK_DOMAIN", &name);
+        worker.env("ALLBACK_CACHE_NAME", format!("{name}-{}", up.process.pid()));
+        Process::start(worker.env("ALLBACK_SLOTS", "4"))
+    })
+}
+
+fn has_backup(job: &Job) -> bool {
+    job.status().unwrap().protection.is_some_and(|it| it.has_backup)
+}
+
+fn numbers(job: &Job) -> Vec<u64> {
+    let mut numbers = Vec::from_iter(job.results::<u64>().map(Result::unwrap));
+    numbers.sort();
+    numbers
+}
+
+fn leaves(depth: u32) -> Do {
+    Do::Tree { depth, number: 1, sleep_ms: 0 }
+}
+
+#[test]
+fn a_job_whose_table_is_lost_goes_back_though_its_client_is_killed_and_two_take_over() {
+    let turn = Turn::take();
+    let up = banks_alone(&turn, 2);
+    let (client, spot) = (up.client(), machines(&turn, &up, "spot"));
+    let (creator, reader) = (Gate::new(&turn, "creator"), Gate::new(&turn, "reader"));
+    creator.open();
+    let pass = Do::PutAndPass { len: 5000, creator, reader: reader.clone() };
+    let later = Gate::new(&turn, "later");
+    let emitter = Do::All(vec![Do::Wait(later.clone()), leaves(3)]);
+    let job = client.submit("job", &Do::All(vec![Do::Away(emitter.into()), pass])).unwrap();
+    reader.first_arrival();
+
+    let wait = || {
+        let mut command = up.command("wait job --json --every 1h --rewind-after 1s");
+        Process::capture(command.arg("--back-up-to").arg(turn.path("place")))
+    };
+    let (first, plain) = (wait(), Process::capture(&mut up.command("wait job --json")));
+    eventually("there is a backup", || has_backup(&job));
+    // These results are of the stretch that will be lost.
+    later.open();
+    eventually("they have come", || job.status().unwrap().results == 8);
+    drop((first, spot));
+    reader.open();
+    let _new = machines(&turn, &up, "new");
+    within(60, "the status names the loss and its job", || {
+        let status = client.status().unwrap();
+        let is_named =
+            |it: &allback::status::Wait| it.account == Some(job.id()) && it.kind() == "copy";
+        status.waits.iter().any(is_named) && status.banks.iter().any(|it| it.tables_lost == 1)
+    });
+
+    let id = job.id();
+    for waiter in [wait(), wait(), plain].map(Process::finish) {
+        let mut lines = waiter.json_lines(0);
+        let status = lines.pop().unwrap();
+        let mut results = Vec::from_iter(lines.iter().filter_map(|it| it["result"].as_u64()));
+        results.sort();
+        assert_eq!(results, Vec::from_iter(8..16));
+        assert_eq!((&status["verdict"], &status["rewinds"]), (&"done".into(), &1.into()));
+        assert_eq!(status["counters"], serde_json::json!({ "tasks": 15, "bytes": 5000 }));
+    }
+    assert_ne!(done(&job).id, id);
+    assert!(up.run("status").stdout.contains("done (rewinds: 1)"));
+    let events = up.run("events --json").json_lines(0);
+    let verdicts = events.iter().filter(|it| it["event"] == "verdict").map(|it| &it["verdict"]);
+    assert_eq!(Vec::from_iter(verdicts), [&Value::from("done")]);
+    job.delete().unwrap();
+    assert!(client.jobs().unwrap().is_empty());
+    within(30, "no table is left", || total(&client, |bank| bank.tables_live) == 0);
+}
+
+#[test]
+fn a_job_goes_back_to_its_start_with_the_tables_of_its_first_task() {
+    let turn = Turn::take();
+    let up = banks_alone(&turn, 1);
+    let (client, spot) = (up.client(), machines(&turn, &up, "spot"));
+    let gate = Gate::new(&turn, "gate");
+    let read = Do::All(vec![Do::Wait(gate.clone()), Do::Read(client.put(pattern(3000)).unwrap())]);
+    let backups = Backups::new(turn.path("place"), HOUR).rewind_after(Duration::ZERO);
+    let job = client.with_backups(backups).submit("job", &read).unwrap();
+    gate.first_arrival();
+    assert!(has_backup(&job), "no task starts before the first backup");
+    drop((spot, read));
+    gate.open();
+    let _new = machines(&turn, &up, "new");
+    let status = done(&job);
+    assert_eq!((status.rewinds, status.counters["bytes"]), (1, 3000));
+}
+
+#[test]
+fn a_write_off_sends_jobs_back_whichever_bank_was_their_home() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 3 --workers 3 --slots 8");
+    let (client, gate) = (up.client(), Gate::new(&turn, "gate"));
+    let name_at = |bank: u16, prefix: &str| {
+        let names = (0..).map(|n| format!("{prefix}{n}"));
+        names.into_iter().find(|it| client.home_of(it).unwrap().0 == bank).unwrap()
+    };
+    let task = Do::All(vec![Do::Wait(gate.clone()), leaves(3)]);
+    let backups = |name: &str| Backups::new(turn.path(name), HOUR);
+    let keeper = up.client();
+    let names = [name_at(1, "spared"), name_at(2, "homeless"), name_at(2, "unwanted")];
+    let [spared, homeless, unwanted] = names.map(|name| {
+        keeper.with_backups(backups(&name)).submit(&name, &task).unwrap();
+        let job = client.job(&name).unwrap();
+        eventually("there is a backup", || has_backup(&job));
+        job
+    });
+    keeper.leave();
+    let watched = up.client().job(homeless.name()).unwrap();
+    let plain = std::thread::spawn(move || numbers(&watched));
+    let lost = up.processes().into_iter().filter(|it| it["role"] == "bank" && it["bank"] == 2);
+    let lost = Vec::from_iter(lost.map(|it| it["pid"].as_u64().unwrap() as u32));
+    lost.iter().for_each(|&pid| signal(pid, libc::SIGSTOP));
+    assert_eq!(up.run("write-off bank 2 --json").json()["stage"], "written_off");
+    lost.iter().for_each(|&pid| signal(pid, libc::SIGCONT));
+    gate.open();
+
+    for job in [&spared, &homeless, &unwanted] {
+        assert_eq!(client.job(job.name()).unwrap().status().unwrap().verdict, None);
+        assert!(job.status().unwrap().protection.unwrap().is_stranded);
+        assert!(client.waits(job.id()).unwrap().iter().any(|it| it.need == Need::Rewind));
+        assert!(matches!(job.delete(), Err(Error::Refused(Refusal::StillRunning))));
+    }
+    unwanted.cancel().unwrap();
+    for job in [&spared, &homeless, &unwanted] {
+        job.protect(backups(job.name())).unwrap();
+    }
+    for job in [&spared, &homeless] {
+        assert_eq!((done(job).rewinds, numbers(job)), (1, Vec::from_iter(8..16)));
+    }
+    assert_eq!(plain.join().unwrap(), Vec::from_iter(8..16));
+    let status = unwanted.wait().unwrap();
+    assert_eq!((status.verdict, status.rewinds), (Some(Verdict::Cancelled), 0));
+}
+
+#[test]
+fn a_failed_backup_is_told_of_and_no_other_job_gets_the_place() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 3");
+    let (client, gate, place) = (up.client(), Gate::new(&turn, "gate"), turn.path("place"));
+    let protecting = client.with_backups(Backups::new(&place, Duration::from_millis(200)));
+    let job = protecting.submit("job", &Do::All(vec![Do::Wait(gate.clone()), Do::Fail])).unwrap();
+    gate.first_arrival();
+
+    let is_told =
+        |client: &Client| client.status().unwrap().waits.iter().any(|it| it.kind() == "backup");
+    eventually("a file is where the claims belong", || {
+        _ = fs::remove_dir_all(place.join("claims"));
+        fs::write(place.join("claims"), "").is_ok()
+    });
+    eventually("the status tells of the failure", || is_told(&client));
+    fs::remove_file(place.join("claims")).unwrap();
+    eventually("a backup succeeds again", || !is_told(&client));
+
+    // A client that takes over may repeat the command that resumed the job.
+    assert_eq!(protecting.resume(&place).unwrap().id(), job.id());
+    let is_refused = |name| {
+        matches!(protecting.submit(name, &Do::Count), Err(Error::Place(PlaceError::OtherJob(_))))
+    };
+    assert!(is_refused("other"));
+    gate.open();
+    failure(&job);
+    assert_eq!(job.status().unwrap().rewinds, 0);
+    job.delete().unwrap();
+    assert!(is_refused("job"), "the place has an earlier job of that name");
+    assert!(client.jobs().unwrap().is_empty());
+    up.run("submit job do --back-up-to somewhere --every 1m").assert_error("--wait");
+}

@@ -1,0 +1,51 @@
+# Going back to the last backup
+
+**The problem.** Each table draws three disks, so a loss of a part f of the machines loses f³ of the tables, and [nothing else that we weighed](beyond-p7.md) cures that. With 60 machines and 6,000 small tables, a job stood still in 6 of 7 runs after 6 machines
+went at once, and in 9 of 9 after 20, which lost 152 to 227 tables. By calculation, 4,000 machines with 16,000 live tables have even odds at 3.5%. A written-off bank fails its jobs outright. One way back covers both: a backup.
+By hand that took `cancel`, `wait`, `delete` and `resume`, and gave exact counts 3 s later.
+
+## How the backup takes the job's place
+
+| option | |
+|---|---|
+| The client cancels, deletes and resumes | The first plan, at some 300 lines. Every other client sees `cancelled`, and then no job. A client that dies after the `delete` leaves nothing that says the job should exist, and nobody can tell its cancel from a user's. |
+| Empty the job's account, and load into that | The id would stay. But workers and banks remember a cancelled account and its seen keys, and no id is ever reused. Each such memory would need a generation. |
+| End the old account with a hidden verdict, and then resume | It frees the disks first. But a rewind that cannot be finished has then destroyed a job whose disks might have come back. |
+| **Build an understudy, and swap in one entry** | Chosen. Until that entry nothing has changed, so there is no step at which a client must not die. The price is room for the job twice. |
+
+The [understudy](../crates/bank/src/bank/rewind.rs) is an ordinary [load](resuming.md) without a name. It names the id that it is to replace, so of two clients the later finds that it has nothing to do.
+Whatever decides the job's verdict also cancels its understudy. That is all that keeps a user's cancel or a task's failure from being rewound: the home decides, in the order of its log.
+The new account keeps a list of the old ids, which moves with it when its bank retires, so a plain `wait` knows nothing of all this.
+
+None of the other options was built.
+
+## Results
+
+A reader that has had a result of the lost stretch cannot give it back, and the rerun may emit it again or never. So the home withholds results until the verdict. To release those that a backup has is tempting,
+but then only that backup or a later one of the same history will do, and a slow client may write one of the lost stretch over it. With none released, **any** backup is right, and two clients need no order between them.
+
+A job that is protected late has had results read. Its backups carry an **era**, drawn when the withholding began, and the home takes no other: they begin with all that was read, in the same order.
+A new program begins a new era, or a rewind would silently bring the old one back. The era is also why no copy of an earlier job of that name passes, whatever lies at the place.
+
+## The start
+
+To submit anew needs the first task's tables, such as its program, which may be lost as well, and a client that takes over has never had them. The client could write a copy of the start itself, but that is a second writer of records.
+Instead a new job is under the embargo of a load until its first backup, which is then its start. The embargo lapses after a minute, so that a dead client does not hold the job for ever.
+
+## Write-offs
+
+Which jobs had credit at a lost bank is known only after the recount. But before that a job can fail in other ways: its seen keys are gone, a scope reports a loss, or a task errs on a table whose home is lost.
+To tell those from a task's own failure would need a flag on every path. So every protected job is **stranded** as its home hears of the write-off, before any of that. One that had nothing there goes back needlessly. Jobs that are worth a backup are at all banks.
+
+If the home is the lost bank, nobody would know that the job was to go on, and a plain `wait` would be told that it is lost. So the first bank, which is never written off, keeps a **stand-in**: the job's record and ids.
+It is told after the fact. A cancel that the home accepts while it is cut off is therefore lost with the home. To wait for the first bank would make every cancel depend on it.
+
+## Whose table is missing
+
+A table belongs to no job, and the task that waits for it may never have been logged, so no bank can tell. The reader's store does, once a transfer has taken 0.75 s. `status` named at most 17 tables, and still does,
+but each job has its own entry, and the sweep counts all tables without a copy.
+
+**A wrong guess: that the task's thread could tell, whenever it looks whether it is cancelled.** It looks only when something has been cancelled, so no job was ever named.
+
+**Another: that a job always waits for a table that it has lost.** One in a result is read by no task. But a backup needs every table, so one that fails for a table counts as a wait of its job.
+That leaves the time between the last backup and the verdict, in which such a loss is like one just after the verdict.

@@ -1,0 +1,50 @@
+//! The promises of rewinds. All the accounts that a protected job goes through are one job, with one verdict.
+
+use allback_protocol::JobId;
+use allback_protocol::status::JobStatus;
+
+use super::Checker;
+use crate::TaskNo;
+
+impl Checker {
+    /// A backup of `old` is being made into `new`, which has had no task yet when this is first said.
+    pub fn rewinding(&mut self, root: TaskNo, old: JobId, new: JobId) {
+        if !self.first_ids.contains_key(&new) {
+            let first = self.first_id(old);
+            self.first_ids.insert(new, first);
+            self.partial.insert(new);
+            self.inherit(old, new);
+            self.inherit_bounds(old, new);
+            self.clock.trace(format_args!("job {new} is to take over the job of task {root}"));
+        }
+    }
+
+    /// A client has seen a job `before` and `after` its try at a rewind, by one id.
+    pub fn rewound(&mut self, before: &JobStatus, after: &JobStatus) {
+        let has_moved = after.id != before.id;
+        self.report.rewinds += u64::from(has_moved);
+        // The stand-in for a lost home has another id, and may know of fewer rewinds.
+        let is_counted = has_moved == (after.rewinds > before.rewinds) || self.losses() > 0;
+        let why = format_args!("rewind: {before:?} has become {after:?}");
+        self.demand(is_counted && after.name == before.name, why);
+    }
+
+    /// The id that a job had before any rewind.
+    pub(super) fn first_id(&self, job: JobId) -> JobId {
+        self.first_ids.get(&job).copied().unwrap_or(job)
+    }
+
+    /// A client has found that the job which it knew by the id `old` has the id `new`. The checker cannot see a stand-in otherwise.
+    pub fn leads_to(&mut self, old: JobId, new: JobId) {
+        if self.shared_first_id(old, new) {
+            return;
+        }
+        let why = format_args!("rewind: job {old} has become {new}, and no bank was lost");
+        self.demand(self.losses() > 0, why);
+        self.first_ids.insert(new, self.first_id(old));
+    }
+
+    pub(super) fn shared_first_id(&self, one: JobId, other: JobId) -> bool {
+        self.first_id(one) == self.first_id(other)
+    }
+}

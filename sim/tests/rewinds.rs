@@ -1,0 +1,39 @@
+//! Protected jobs go back to their backups: at random, and in stories of what seeds cannot judge.
+
+use allback_protocol::suspension::Mode;
+use allback_protocol::task::Place;
+use allback_sim::{Fault, Mission, Shape, Step, World, ms, relapse, run_seeds};
+
+#[test]
+fn every_promise_holds_while_jobs_go_back() {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from).min(16);
+    let (report, failures) = run_seeds(0..40 * cores as u64, cores, 5, relapse);
+    assert!(failures.is_empty(), "replay with `allback-sim --rewinds --seed N`: {failures:#?}");
+    assert!(report.rewinds > report.seeds / 4 && report.written_off > 0, "{report:#?}");
+}
+
+/// Each job has work at both banks, and the home of some is the one that is lost.
+#[test]
+fn no_protected_job_is_lost_with_a_bank_even_if_its_client_dies_meanwhile() {
+    for seed in 0..8 {
+        let (workers, suspensions) = (vec![Some(0), Some(1)], vec![(ms(500), Mode::KeepRunning)]);
+        let shape = Shape { seed, banks: vec![3, 3], workers, keepers: 2, ..Shape::default() };
+        let shape = Shape { suspensions, rewinds: true, spreads_names: true, slots: 16, ..shape };
+        let mut world = World::new(shape);
+        world.run(ms(3000));
+        for _ in 0..6 {
+            let steps = [Step::Work(ms(20_000)), Step::Emit { tables: 0, padding: 0 }];
+            let (here, there) = (world.task(steps.clone()), world.task(steps));
+            let root = world.task([Step::spawn(here), Step::spawn_at(Place::Away(0), there)]);
+            world.submit(Mission { streams: true, ..Mission::new(root) });
+        }
+        world.run(ms(5000));
+        let before = world.report().rewinds;
+        world.inject(Fault::Destroy(1));
+        world.inject(Fault::WriteOff(1));
+        world.run_until(|world| world.report().rewinds > before);
+        world.inject(Fault::Kill(world.client(0)));
+        let report = world.settle();
+        assert_eq!((report.done, report.lost_jobs, report.lost_homes), (6, 0, 0), "seed {seed}");
+    }
+}
