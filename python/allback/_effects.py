@@ -47,9 +47,19 @@ def runs_that_matter(variables: Variables, used: set[str]) -> list[_reach.Run]:
             for use in _assignments.by_word(text)[name]
         ]
         is_plain = names.isdisjoint(_reach.unseen_words(variables.imports))
+        is_plain = is_plain and not _seeds.in_packages()
         if is_plain and not (_seeds.seeded_by(named) or any(map(_hidden_state_of, named))):
             return []
     return _reach.since_imports(variables)
+
+
+def seeded_by(runs: list[_reach.Run], variables: Variables) -> list[str]:
+    """The modules whose generators these may have seeded, by themselves or inside a package."""
+    found = {*_seeds.seeded_by(it.way[-1][1] for it in runs if it.use.kind != "store")}
+    if runs and (inside := _seeds.in_packages()):
+        called = _with_needs({package for package, _ in _named(variables, runs)}, variables)
+        found.update(*(inside[it] for it in called & inside.keys()))
+    return sorted(it for it in found if not _reach.is_declared(it, variables))
 
 
 def refuse_changes(

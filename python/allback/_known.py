@@ -1,9 +1,11 @@
 """The packages whose state is known. A client and its job may both use these. See journal/known-packages.md."""
 
+import ctypes
 import functools
 import re
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
+from itertools import count, takewhile
 from typing import Any
 
 # They keep nothing that decides an answer, and read no variable of the environment.
@@ -76,6 +78,7 @@ GETTERS: dict[str, Callable[[Any], object]] = {
     "multiprocessing:set_start_method": lambda it: (
         it.get_start_method(allow_none=True) or it.get_all_start_methods()[0]
     ),
+    "os:putenv": lambda it: sorted(_put_past(it.environb)),
     "sys:setswitchinterval": lambda it: it.getswitchinterval(),
     "tempfile:gettempdir": lambda it: it.gettempdir(),
     # To ask for it resets it.
@@ -154,3 +157,11 @@ def may_keep_state(package: str, function: str) -> bool:
 def _fails_a_package(rule: tuple[Any, ...]) -> bool:
     """Only the filters for Python's own warnings travel."""
     return rule[0] == "error" and package(rule[2].__module__) not in OF_THE_PROCESS
+
+
+def _put_past(listed: Mapping[bytes, bytes]) -> set[bytes]:
+    """The names whose values children get, but `os.environ` lacks. `readline` and OpenMP set some for themselves."""
+    entries = ctypes.POINTER(ctypes.c_char_p).in_dll(ctypes.pythonapi, "environ")
+    texts = takewhile(bool, map(entries.__getitem__, count())) if entries else ()
+    pairs = {it.partition(b"=")[::2] for it in texts} ^ {*listed.items()}
+    return {name for name, _ in pairs if not re.fullmatch(rb"LINES|COLUMNS|_*KMP_.*", name)}

@@ -3,12 +3,16 @@
 from __future__ import annotations
 
 import hashlib
+import re
 import sys
 from collections.abc import Callable, Iterable
-from functools import partial
+from contextlib import suppress
+from functools import cache, partial
+from pathlib import Path
 from typing import Any
 
-from . import _modules, _poison
+from . import _known, _modules, _poison
+from ._packages import is_installed
 
 # The modules that have a generator, and its state.
 GENERATORS: dict[str, Callable[[Any], tuple[int, ...]]] = {
@@ -20,6 +24,7 @@ GENERATORS: dict[str, Callable[[Any], tuple[int, ...]]] = {
     "sympy.core.random": lambda it: it.rng.getstate()[1],
 }
 SETTERS = "seed", "setstate", "set_state", "set_bit_generator"
+A_CALL = re.compile(rf"\b({'|'.join(SETTERS)})\(".encode())
 
 # In a job's process: the state of each generator that lacks its client's seed.
 unseeded: dict[str, tuple[int, ...]] = {}
@@ -30,6 +35,27 @@ def seeded_by(called: Iterable[object]) -> list[str]:
     addresses = {*map(id, called)}
     spaces = {it: vars(sys.modules[it]) for it in GENERATORS if it in sys.modules}
     return [k for k, v in spaces.items() if addresses & {id(v[it]) for it in SETTERS if it in v}]
+
+
+def in_packages() -> dict[str, set[str]]:
+    """For each unknown package whose text has such a call, the modules whose generators it may seed."""
+    found: dict[str, set[str]] = {}
+    for name, module in _modules.loaded().items():
+        package = _known.package(name)
+        if not (_known.is_known(package) or package in sys.stdlib_module_names):
+            file = _modules.variables(module).get("__file__")
+            if type(file) is str and (seeded := _seeded_in(file) & sys.modules.keys()):
+                found.setdefault(package, set()).update(seeded)
+    return found
+
+
+@cache
+def _seeded_in(file: str) -> set[str]:
+    with suppress(OSError):
+        text = Path(file).read_bytes() if file.endswith(".py") and is_installed(file) else b""
+        if b"random" in text and A_CALL.search(text):
+            return {it for it in GENERATORS if it.partition(".")[0].encode() in text}
+    return set()
 
 
 def digest(module: str) -> str:
@@ -59,6 +85,7 @@ def check_draws() -> None:
         if GENERATORS[module](sys.modules[module]) != state:
             _poison.fail(
                 f"the client's `{module}.seed` cannot travel, since every process would draw the "
-                "same numbers. Make that call in the task. If any numbers will do, say "
+                "same numbers. Your code or a package that it uses may have made that call. Make it "
+                "in the task. If any numbers will do, say "
                 f"`__stays_behind__ = {[module]}`"
             )

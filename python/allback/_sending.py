@@ -25,6 +25,7 @@ from . import (
     _assignments,
     _code,
     _contents,
+    _known,
     _modules,
     _native,
     _parts,
@@ -105,7 +106,7 @@ class State:
     uncallable: Collection[tuple[str, str]] = ()
     # For a running job: the names to which the client's code gives what it has from `hash`.
     of_hashes: Collection[str] = ()
-    # If the job's code can tell poison from its value in a loop: by which words.
+    # If the job's code can tell poison from its value in a loop: by which words, or in which unknown packages.
     loops: Collection[str] = ()
 
     def __post_init__(self) -> None:
@@ -117,9 +118,10 @@ class State:
         clean: dict[str, bytes],
         reached: dict[str, Mentions],
         words: set[str],
+        used: set[str],
         given: set[str] | None,
     ) -> State:
-        """The job's code has these `words`, and its arguments the texts that are `given`, unless it is running."""
+        """The job has these `words` and `used` packages, and its arguments the texts that are `given`, unless it is running."""
         digests = variables.digests
         changed = (it for it in digests if digests[it] != clean.get(it) or it in variables.opaque)
         sent, unfit = spread(changed, variables.needs), dict[str, str]()
@@ -163,7 +165,7 @@ class State:
         )
         state.given_paths = sorted(filter(_paths.absolute, given or ()))
         words = words | variables.words
-        state.loops = words & TELLS
+        state.loops = (words & TELLS) | {it for it in used if not _known.is_known(it)}
         is_open = state.loops or words & FINDS_ATTRIBUTES
         finds_any = words & {*FINDS_BY_TEXT, f"import {variables.imports.script}"}
         state.looked_up = {

@@ -20,7 +20,6 @@ from typing import Any, NamedTuple
 from . import _assignments, _contents, _earlier, _modules, _parts, _seeds, _z3
 from ._assignments import Step
 from ._parts import ABSENT, ATOMS
-from ._reach import Run, is_declared
 from ._variables import Variables
 from .errors import AllbackError
 
@@ -130,15 +129,13 @@ OF_THREADS = "decimal", "gmpy2", "numpy"
 
 
 def here(
-    variables: Variables, words: set[str], runs: list[Run]
+    variables: Variables, words: set[str], seeded: list[str]
 ) -> tuple[list[Setting], set[_assignments.Use]]:
     """Those of this client for a job whose code has these `words`, and the assignments that they stand for."""
     pairs = [*_assigned(variables, words)]
     assigned = sorted((it for _, it in pairs), key=lambda it: not it.is_imports)
     found = {(it.module, it.steps): it for it in assigned}
     settings = [*found.values(), *_of_z3(variables.imports), *_compiled(variables), *_known()]
-    called = (it.way[-1][1] for it in runs if it.use.kind != "store")
-    seeded = (it for it in _seeds.seeded_by(called) if not is_declared(it, variables))
     settings += (Setting(it, (("seed", it),), _seeds.digest(it)) for it in seeded)
     return settings, {use for use, _ in pairs}
 

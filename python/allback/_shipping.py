@@ -132,7 +132,7 @@ def gather(
     found = sorted(filter(_can_be_imported, variables.imported))
     used = _effects.used_by_job(variables, words, arguments.named)
     runs = _effects.runs_that_matter(variables, used)
-    settings, carried = _settings.here(variables, words, runs)
+    settings, carried = _settings.here(variables, words, _effects.seeded_by(runs, variables))
 
     def clean_packages() -> Iterator[_package_state.Digests]:
         yield packages
@@ -168,7 +168,7 @@ def gather(
     )
     # Those that no code names must not make it another job.
     variables.digest_flags()
-    state = State.of(variables, clean, reached, words, given and given.texts)
+    state = State.of(variables, clean, reached, words, used, given and given.texts)
     versions, values = _packages.versions(), (variables.all[key].value for key in reached)
     plan = _job.Plan(
         imports,

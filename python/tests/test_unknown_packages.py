@@ -209,6 +209,43 @@ def test_a_patch_by_another_package_is_refused_unless_an_import_repeats_it(
     assert wanted in output("main.py", env=join_env(bare))
 
 
+@pytest.mark.parametrize(
+    ("main", "answer", "wanted"),
+    [
+        ("inner.fix()", "random.random()", "`random.seed` cannot travel"),
+        ("outer.prepare()", "random.random()", "`random.seed` cannot travel"),
+        ("inner.fix()", "random.seed(2) or random.random()", "True"),
+        ("pass", "random.random() < 1", "True"),
+        ("outer.put()", "subprocess.getoutput('echo $DEPTH')", "os, in `os.putenv()`"),
+    ],
+)
+def test_a_seed_or_a_putenv_inside_another_package_counts(bare, tmp_path, main, answer, wanted):
+    top = f"sys.path.append('{tmp_path}/site-packages')\nimport inner, outer, random, subprocess"
+    put(
+        {
+            "site-packages/inner.py": "import random\ndef fix(): random.seed(1)",
+            "site-packages/outer.py": "import inner, os\ndef prepare(): inner.fix()\n"
+            "def put(): os.putenv('DEPTH', '9')",
+            "main.py": SCRIPT.format(top=top, main=f"{main}; check()", answer=answer),
+        }
+    )
+    assert wanted in output("main.py", env=join_env(bare))
+
+
+def test_an_unknown_packages_loop_does_not_pass_over_what_stayed_behind(bare, tmp_path):
+    top = f"sys.path.append('{tmp_path}/site-packages')\nimport kinds, sqlite3"
+    main = "ALL = {'db': sqlite3.connect(':memory:')}; check()"
+    put(
+        {
+            "site-packages/kinds.py": "def of(all, cls): return [type(it) is cls for it in all.values()]",
+            "main.py": SCRIPT.format(
+                top=top, main=main, answer="kinds.of(ALL, sqlite3.Connection)"
+            ),
+        }
+    )
+    assert "a loop would meet" in output("main.py", env=join_env(bare))
+
+
 def test_each_submit_sees_the_package_as_it_is_then(bare):
     main = "check(); keyword.kwlist.append('qed'); check(); keyword.kwlist.pop(); check()"
     first, second, third = said(bare, "import keyword", main, "len(keyword.kwlist)").splitlines()

@@ -233,7 +233,11 @@ impl Host {
         if let Some(program) = &*unpacked {
             return Ok(program.clone());
         }
-        let (program, folder) = saved::decode(&bytes)?;
+        let (program, folder) = saved::decode(&bytes).inspect_err(|error| {
+            if matches!(error, Error::Unpack { .. }) {
+                cx.excuse();
+            }
+        })?;
         let made = self.unpack(program, &folder);
         let made = made.map_err(|cause| Error::Unpack { folder, cause });
         Ok(unpacked.insert(Arc::new(made.inspect_err(|_| cx.excuse())?)).clone())
