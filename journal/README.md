@@ -162,6 +162,7 @@ All the decisions follow by subject.
 - [One watch for a copy](one-watch-for-a-copy.md): any change voids a machine's runs, and turns find the task to blame.
 - [Writes and walks](writes-and-walks.md): each file has a watch, a lease clears its openings, and no `du` passes.
 - [Provers that write](provers-that-write.md): a prover's folder is read-only too, since every way to allow a write gave wrong answers.
+- [What became a rule](what-became-a-rule.md): a check of six wrong answers that were said to have no cure.
 - [A program's own bugs](a-programs-own-bugs.md): two wrong answers that became rules for users, and their controls.
 - [Placeholders](placeholders.md): the kernel tells whether a task has used a file that stayed behind.
 - [Why some looks at a placeholder stay silent](silent-looks.md): six stand-ins, seccomp, a tracer and mounts.

@@ -115,7 +115,7 @@ The verdict is not kept: it rests on live values, such as whether a patch is sti
 
 ## What is left
 
-A change is missed if neither a compared variable, a getter nor a text of the user's shows it: `known/programs/state_that_nothing_shows.sh`.
+A change is missed if neither a compared variable, a getter nor a text of the user's shows it. [A later check](what-became-a-rule.md) ended the seed and `os.putenv`, and made a rule of the rest.
 
 - **A seed inside another package.** The client's generator and a clean import's always differ, since Python seeds each from the system. After a seed and one draw the state looks like any other.
   To fail every task that draws without a seed of its own would fail sound programs. To wrap `seed` misses a call before allback's import, and a reference that was taken earlier.

@@ -45,5 +45,5 @@ A worker that came late to a copy checked only the files that had travelled. So 
 
 ## What is left
 
-Where the folder for programs is a link, `$PWD` has its target. If the next machine has another target, an encoded path [leads nowhere there](../known/programs/programs_folder_is_a_link_on_one_machine.sh).
-A worker could refuse a place that is a link, since it cannot know what the others have. That was not built: it would also stop every cluster whose machines all have the same link, and a stored job names its place.
+Where the folder for programs is a link, `$PWD` has its target. If the next machine has another target, an encoded path led nowhere there.
+A worker could refuse a place that is a link, since it cannot know what the others have. We thought that this would stop every cluster whose machines all have the same link, and every stored job. [It need not](what-became-a-rule.md).

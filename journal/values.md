@@ -24,7 +24,7 @@ The wrong guess was that words must tell *which* dictionary a loop has. Only the
 
 So a job's process replaces `dict.values`, `items` and `popitem`. Each fails the task if its dictionary has poison under a guarded name. That covers modules, classes, instances and plain dictionaries alike, and their copies. A dictionary of which a view has travelled is lost whole.
 
-Words decide only whether to guard: if the job's code has a way to examine a value without asking it. Those are `type`, `id`, `is` with anything but a constant, and a pattern of a sequence or a mapping. A package's code is not searched for them.
+Words decide only whether to guard: if the job's code has a way to examine a value without asking it. Those are `type`, `id`, `is` with anything but a constant, and a pattern of a sequence or a mapping. A package's code is not searched for them, so an unknown package counts as having them.
 The methods stay as they are unless some name is guarded too, which an unused `cluster` is not. Otherwise `items()` takes 200 ns instead of 40, and 35 more for each further name.
 
 | option | why not |
