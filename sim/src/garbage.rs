@@ -252,6 +252,7 @@ fn claimed_in(datagram: &[u8]) -> Vec<Delivery<'_>> {
                 is_given_up: false,
                 flushed_as: None,
                 keeps_failing: false,
+                puts_wait: false,
                 label,
                 mark,
                 tie,

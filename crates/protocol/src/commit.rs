@@ -18,7 +18,7 @@ use crate::suspension::{self, Progress};
 use crate::tables::{Copies, Likeness};
 pub use crate::task::Report;
 use crate::task::{Kind, Members, Output, Place, Spawn, TableIds};
-use crate::{AccountId, BankId, JobId, TableId, TaskId, codec, resumption};
+use crate::{AccountId, BankId, EscrowId, JobId, TableId, TaskId, codec, resumption};
 
 /// One consistent cut through a worker's work. The bank applies it whole and once.
 ///
@@ -369,6 +369,8 @@ pub enum Request {
     Ping,
     /// Changes the settings of a job that runs.
     Update(JobId, Box<JobOptions>),
+    /// Gets [`Reply::Ok`] once the bank knows that this [escrow](crate::escrow) can no longer be void.
+    AwaitFirm(EscrowId),
 }
 
 /// What a table holds besides its bytes.

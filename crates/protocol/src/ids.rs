@@ -12,6 +12,9 @@ pub type JobId = AccountId;
 /// A scope is named by its account.
 pub type ScopeId = AccountId;
 
+/// An [escrow](crate::escrow) is named by its account.
+pub type EscrowId = AccountId;
+
 /// A table is named by its account, and for its users by the [first](crate::origins) that it had.
 pub type TableId = AccountId;
 

@@ -201,6 +201,20 @@ impl<T: Serialize + DeserializeOwned> Queue<T> {
         taken
     }
 
+    /// Drops the tasks that are not to be kept. It reads all, so it is for what is rare.
+    pub fn retain(&mut self, keep: impl Fn(&T) -> bool) {
+        self.jobs.retain(|_, levels| {
+            levels.retain(|_, tasks| {
+                let all = Vec::from_iter(std::iter::from_fn(|| tasks.pop_newest()));
+                self.len -= all.len();
+                all.into_iter().rev().filter(&keep).for_each(|it| tasks.push(it, MAX_LOOSE));
+                self.len += tasks.len();
+                !tasks.is_empty()
+            });
+            !levels.is_empty()
+        });
+    }
+
     /// Shows `visit` every task.
     pub fn visit(&self, mut visit: impl FnMut(&T)) {
         self.jobs.values().flat_map(Levels::values).for_each(|level| level.visit(&mut visit));
@@ -285,6 +299,8 @@ mod tests {
         Label {
             job,
             scope: None,
+            escrow: None,
+            has_own_scope: false,
             kind: Kind(0),
             depth,
             priority,
@@ -333,6 +349,8 @@ fn members_of_many_scopes_are_taken_without_a_look_at_the_rest() {
         let label = Label {
             job,
             scope,
+            escrow: None,
+            has_own_scope: false,
             kind: crate::task::Kind(0),
             depth: 0,
             priority: 0,

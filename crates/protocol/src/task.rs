@@ -10,7 +10,7 @@ pub use crate::kind::Kind;
 use crate::mark::Mark;
 use crate::scope::Role;
 use crate::size::Needs;
-use crate::{AccountId, JobId, ScopeId, TableId, WorkerId};
+use crate::{AccountId, EscrowId, JobId, ScopeId, TableId, WorkerId};
 
 /// The tables that a task or result refers to. Its payload names them by their index here.
 pub type TableIds = SmallVec<[TableId; 2]>;
@@ -22,6 +22,12 @@ pub struct Label {
     pub job: JobId,
     /// The innermost scope that it is in, if any.
     pub scope: Option<ScopeId>,
+    /// The innermost [escrow](crate::escrow) that it is in, if any. Only a bank changes that.
+    #[serde(default)]
+    pub escrow: Option<EscrowId>,
+    /// Whether its scope was opened inside that escrow.
+    #[serde(default)]
+    pub has_own_scope: bool,
     /// Its type.
     pub kind: Kind,
     /// How many ancestors it has.
@@ -80,11 +86,47 @@ pub fn unrank(rank: i32) -> f64 {
 }
 
 impl Label {
+    /// That of a job's first task.
+    pub const fn first(job: JobId, kind: Kind) -> Label {
+        Label {
+            job,
+            scope: None,
+            escrow: None,
+            has_own_scope: false,
+            kind,
+            depth: 0,
+            priority: 0,
+            family: Family::FIRST,
+            extra_slots: 0,
+        }
+    }
+
+    /// Its job, scope and escrow. It has a share of each, and is dropped if any is cancelled.
+    #[inline]
+    pub fn accounts(&self) -> impl Iterator<Item = AccountId> + use<> {
+        [Some(self.job), self.scope, self.escrow].into_iter().flatten()
+    }
+
+    /// Where its counts go.
+    #[inline]
+    pub fn route_of_counts(&self) -> Route {
+        (self.job, self.escrow)
+    }
+
+    /// Where its results and marks go. A scope inside its escrow need not wait for that.
+    #[inline]
+    pub fn route_of_results(&self) -> Route {
+        (self.recipient(), self.escrow.filter(|_| !self.has_own_scope))
+    }
+
     /// The account that gets the task's results: its scope, or else its job.
     pub fn recipient(&self) -> AccountId {
         self.scope.unwrap_or(self.job)
     }
 }
+
+/// The job or scope that a report is for, and the escrow in which it waits first.
+pub type Route = (AccountId, Option<EscrowId>);
 
 /// Where a task should run. It is a wish: if that worker is gone or swamped, another runs it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -175,12 +217,14 @@ pub struct Members {
     pub marks: Mark,
     /// The key of their continuation, if that is sticky.
     pub sticky: Option<StickyKey>,
+    /// If so, they are in a new [escrow](crate::escrow) instead, and the task before them is its understudy.
+    pub is_escrow: bool,
 }
 
 impl Members {
     /// So many, whose marks have yet to be added up.
     pub const fn new(count: u32) -> Members {
-        Members { count, marks: Mark::ZERO, sticky: None }
+        Members { count, marks: Mark::ZERO, sticky: None, is_escrow: false }
     }
 }
 
@@ -191,17 +235,25 @@ impl<'de> Deserialize<'de> for Members {
         #[serde(untagged)]
         enum Stored {
             Count(u32),
-            Fields { count: u32, marks: Mark, sticky: Option<StickyKey> },
+            Fields {
+                count: u32,
+                marks: Mark,
+                sticky: Option<StickyKey>,
+                #[serde(default)]
+                is_escrow: bool,
+            },
         }
 
-        let (count, marks, sticky) = match from.is_human_readable() {
+        let (count, marks, sticky, is_escrow) = match from.is_human_readable() {
             false => Deserialize::deserialize(from)?,
             true => match Stored::deserialize(from)? {
-                Stored::Count(count) => (count, Mark::ZERO, None),
-                Stored::Fields { count, marks, sticky } => (count, marks, sticky),
+                Stored::Count(count) => (count, Mark::ZERO, None, false),
+                Stored::Fields { count, marks, sticky, is_escrow } => {
+                    (count, marks, sticky, is_escrow)
+                }
             },
         };
-        Ok(Members { count, marks, sticky })
+        Ok(Members { count, marks, sticky, is_escrow })
     }
 }
 
@@ -242,6 +294,8 @@ pub struct Delivery<'a> {
     pub flushed_as: Option<u32>,
     /// Whether it has failed so often that it should run where its bank has aimed it.
     pub keeps_failing: bool,
+    /// Whether its run must open no [escrow](crate::escrow), and so wait for its tables to be saved.
+    pub puts_wait: bool,
     /// The serial number under which the worker has [claimed](crate::loan::Claim) it, if it has.
     pub claim: Option<u64>,
     /// The tables of which it holds a share.
@@ -280,6 +334,7 @@ impl From<Label> for Delivery<'_> {
             is_given_up,
             flushed_as,
             keeps_failing: false,
+            puts_wait: false,
             claim,
             tables,
             payload,
@@ -334,6 +389,8 @@ impl Tally {
 pub struct Report {
     /// The job or scope.
     pub account: AccountId,
+    /// The escrow in which it must wait first.
+    pub escrow: Option<EscrowId>,
     /// The marks of the tasks that began in it, less those of the tasks that finished.
     pub marks: Mark,
     /// The runtime's counts.
@@ -351,8 +408,13 @@ pub struct Report {
 impl Report {
     /// A report with nothing in it yet.
     pub fn empty(account: AccountId) -> Report {
+        Report::along((account, None))
+    }
+
+    /// The same, for any route.
+    pub fn along((account, escrow): Route) -> Report {
         let (marks, tally, counters, outputs, of_cancellers) = Default::default();
-        Report { account, marks, tally, counters, outputs, cancels: None, of_cancellers }
+        Report { account, escrow, marks, tally, counters, outputs, cancels: None, of_cancellers }
     }
 }
 

@@ -232,6 +232,8 @@ mod tests {
         let label = Label {
             job,
             scope: None,
+            escrow: None,
+            has_own_scope: false,
             kind: Kind(0),
             depth: 0,
             priority: 0,

@@ -16,7 +16,7 @@ pub type Handles = SmallVec<[Handle; 2]>;
 /// A user's value, encoded. A small one needs no allocation.
 ///
 /// No larger, because a [`Call`] is moved several times a task and `memcpy` starts at 128 bytes.
-pub type Payload = SmallVec<[u8; 32]>;
+pub type Payload = SmallVec<[u8; 24]>;
 
 /// Everything needed to run a task.
 #[derive(Clone, Debug)]

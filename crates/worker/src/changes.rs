@@ -6,8 +6,8 @@ use allback_protocol::commit::Report;
 use allback_protocol::loan::Claim;
 use allback_protocol::mark::{Mark, RunMarks};
 use allback_protocol::standing::Blame;
-use allback_protocol::task::{Counters, Output, Place, Spawn, TableIds, Tally};
-use allback_protocol::{AccountId, JobId, ScopeId, TableId, TaskId};
+use allback_protocol::task::{Counters, Label, Output, Place, Route, Spawn, TableIds, Tally};
+use allback_protocol::{JobId, TableId, TaskId};
 
 use crate::Handle;
 use crate::call::{self, Call, Handles, Payload};
@@ -31,9 +31,9 @@ pub(crate) struct Changes {
     pub born: Vec<usize>,
     pub sent: Vec<Sent>,
     pub claimed: Vec<(Claim, Sent)>,
-    pub reports: BTreeMap<AccountId, Report>,
+    pub reports: BTreeMap<Route, Report>,
     /// What the sums of scopes change by. Among the reports they would look like news that somebody waits for.
-    pub scope_marks: BTreeMap<ScopeId, Mark>,
+    pub scope_marks: BTreeMap<Route, Mark>,
     /// Where each offer is among the results of its job's report.
     pub offers: BTreeMap<(JobId, String), usize>,
     pub erred: Vec<(usize, Blame, String)>,
@@ -130,16 +130,16 @@ impl Changes {
         }
     }
 
-    pub fn report(&mut self, account: AccountId) -> &mut Report {
-        self.reports.entry(account).or_insert_with(|| {
+    pub fn report(&mut self, route: Route) -> &mut Report {
+        self.reports.entry(route).or_insert_with(|| {
             self.bytes += REPORT_BYTES;
-            Report::empty(account)
+            Report::along(route)
         })
     }
 
     #[inline]
-    pub fn count(&mut self, job: JobId, marks: Mark, tally: Tally, counters: &Counters) {
-        let report = self.report(job);
+    pub fn count(&mut self, route: Route, marks: Mark, tally: Tally, counters: &Counters) {
+        let report = self.report(route);
         report.marks += marks;
         report.tally.merge(tally);
         let counted = report.counters.bytes();
@@ -148,15 +148,17 @@ impl Changes {
         self.bytes += growth;
     }
 
-    /// Takes what a run in this `scope` adds to that, and gives what it adds to its job.
+    /// Takes what a run with this `label` adds to its scope, and gives what it adds to its job.
     #[inline]
-    pub fn add_marks(&mut self, scope: Option<ScopeId>, marks: RunMarks) -> Mark {
-        let Some(scope) = scope else { return marks.own + marks.job };
-        self.add_to_scope(scope, marks.own);
+    pub fn add_marks(&mut self, label: &Label, marks: RunMarks) -> Mark {
+        if label.scope.is_none() {
+            return marks.own + marks.job;
+        }
+        self.add_to_scope(label.route_of_results(), marks.own);
         marks.job
     }
 
-    fn add_to_scope(&mut self, scope: ScopeId, marks: Mark) {
+    fn add_to_scope(&mut self, scope: Route, marks: Mark) {
         *self.scope_marks.entry(scope).or_insert_with(|| {
             self.bytes += REPORT_BYTES;
             Mark::ZERO
@@ -166,7 +168,7 @@ impl Changes {
     /// Takes out all that is to be reported.
     pub fn take_reports(&mut self) -> Vec<Report> {
         for (scope, marks) in std::mem::take(&mut self.scope_marks) {
-            self.reports.entry(scope).or_insert_with(|| Report::empty(scope)).marks += marks;
+            self.reports.entry(scope).or_insert_with(|| Report::along(scope)).marks += marks;
         }
         std::mem::take(&mut self.reports).into_values().collect()
     }
@@ -176,11 +178,11 @@ impl Changes {
         let Some(new) = offer.bound.clone() else { return };
         let size =
             |it: &Output| 16 + new.name.len() + call::encoded_bytes(&it.payload, it.tables.len());
-        let next = self.report(job).outputs.len();
+        let next = self.report((job, None)).outputs.len();
         let at = *self.offers.entry((job, new.name.clone())).or_insert(next);
         self.bytes += size(&offer);
         self.add_onward(job, size(&offer));
-        let outputs = &mut self.report(job).outputs;
+        let outputs = &mut self.report((job, None)).outputs;
         let loser = match outputs.get(at).and_then(|old| old.bound.as_ref()) {
             // Home must see both of two that contradict each other.
             Some(old) if old.sense == new.sense => match old.is_changed_by(new.sense, new.score) {
@@ -197,23 +199,23 @@ impl Changes {
     pub fn add_report(
         &mut self,
         job: JobId,
-        Report { account, marks, tally, counters, mut outputs, cancels, of_cancellers }: Report,
+        Report { account, escrow, marks, tally, counters, mut outputs, cancels, of_cancellers }: Report,
     ) {
         if tally == Tally::default()
             && counters.names() == 0
             && outputs.is_empty()
             && cancels.is_none()
         {
-            return self.add_to_scope(account, marks);
+            return self.add_to_scope((account, escrow), marks);
         }
-        self.count(account, marks, tally, &counters);
+        self.count((account, escrow), marks, tally, &counters);
         outputs.extract_if(.., |it| it.bound.is_some()).for_each(|it| self.offer(account, it));
         let sizes = outputs.iter().map(|it| call::encoded_bytes(&it.payload, it.tables.len()));
         let bytes = sizes.sum();
         self.bytes += bytes + RANGE_BYTES * of_cancellers.len();
         self.add_onward(job, bytes);
         self.is_heeded |= cancels.is_some();
-        let report = self.report(account);
+        let report = self.report((account, escrow));
         let moved = |at: usize| at.saturating_add(report.outputs.len());
         report.cancels = report.cancels.or(cancels.map(moved));
         report.of_cancellers.extend(of_cancellers.iter().map(|it| moved(it.start)..moved(it.end)));

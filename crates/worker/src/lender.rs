@@ -6,6 +6,7 @@ use std::time::Duration;
 use allback_protocol::link::Time;
 use allback_protocol::loan::{Datagram, Epoch, Loan, LoanId, Return};
 use allback_protocol::status::TakeBacks;
+use allback_protocol::task::Label;
 use allback_protocol::{WorkerId, codec};
 use bytes::Bytes;
 
@@ -371,9 +372,9 @@ fn is_out(tasks: &Tasks, loan: LoanId, owned: &Owned) -> bool {
 /// own accounts, but other tables are safe only until this worker has cleared the return's epoch.
 fn stays_within(back: &Return, task: &Call, floor: Epoch) -> bool {
     let is_carried = |table| task.tables.iter().any(|handle| handle.table() == table);
-    let (job, scope) = (task.label.job, task.label.scope);
-    back.tasks().all(|it| (it.label.job, it.label.scope) == (job, scope))
-        && back.reports.iter().all(|it| it.account == job || Some(it.account) == scope)
+    let routes = |it: &Label| [it.route_of_counts(), it.route_of_results(), (it.job, None)];
+    back.tasks().all(|it| routes(&it.label) == routes(&task.label))
+        && back.reports.iter().all(|it| routes(&task.label).contains(&(it.account, it.escrow)))
         && (back.epoch >= floor || back.tables().all(is_carried))
 }
 
@@ -386,6 +387,8 @@ fn a_return_with_other_tables_is_refused_once_its_epoch_is_cleared() {
     let label = Label {
         job,
         scope: None,
+        escrow: None,
+        has_own_scope: false,
         kind: Kind(0),
         depth: 0,
         priority: 0,
@@ -423,6 +426,8 @@ mod tests {
         let label = Label {
             job,
             scope: None,
+            escrow: None,
+            has_own_scope: false,
             kind: Kind(0),
             depth: 0,
             priority: 0,

@@ -21,7 +21,7 @@ pub(crate) struct Watch {
 
 impl Watch {
     pub fn handle_loan(&mut self, label: &Label, now: Time) {
-        if !accounts(label).all(|account| self.has_asked(&account)) {
+        if !label.accounts().all(|account| self.has_asked(&account)) {
             self.due_at.get_or_insert(now + DELAY);
         }
     }
@@ -42,7 +42,7 @@ impl Watch {
         now: Time,
     ) -> Option<Vec<AccountId>> {
         self.due_at.take_if(|due_at| *due_at <= now)?;
-        let mut wanted: Vec<_> = borrowed.flat_map(accounts).collect();
+        let mut wanted: Vec<_> = borrowed.flat_map(Label::accounts).collect();
         wanted.sort_unstable();
         wanted.dedup();
         wanted.truncate(MAX_LISTED);
@@ -56,8 +56,4 @@ impl Watch {
     fn has_asked(&self, account: &AccountId) -> bool {
         self.asked.binary_search(account).is_ok()
     }
-}
-
-fn accounts(label: &Label) -> impl Iterator<Item = AccountId> + use<> {
-    label.scope.into_iter().chain([label.job])
 }

@@ -67,13 +67,23 @@ impl Story {
     fn deliver_with(&mut self, needs: Option<Needs>, hindered: u8) {
         let extra_slots = needs.unwrap_or_default().least.extra_slots;
         let (scope, depth, priority, family) = Default::default();
-        let label =
-            Label { job: self.job, scope, kind: Kind(0), depth, priority, family, extra_slots };
+        let label = Label {
+            job: self.job,
+            scope,
+            escrow: None,
+            has_own_scope: false,
+            kind: Kind(0),
+            depth,
+            priority,
+            family,
+            extra_slots,
+        };
         let (tie, moved, claim, tables, payload) = Default::default();
         let task = Delivery {
             is_given_up: false,
             flushed_as: None,
             keeps_failing: false,
+            puts_wait: false,
             label,
             mark: Default::default(),
             tie,

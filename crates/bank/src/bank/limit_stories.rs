@@ -142,8 +142,17 @@ fn a_scope_that_claims_too_many_members_takes_none_of_another_job() {
     let (opener, other) = (story.submit(0), story.submit(1));
     let child = |job, place| {
         let family = Default::default();
-        let label =
-            Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family, extra_slots: 0 };
+        let label = Label {
+            job,
+            scope: None,
+            escrow: None,
+            has_own_scope: false,
+            kind: KIND,
+            depth: 1,
+            priority: 0,
+            family,
+            extra_slots: 0,
+        };
         Spawn { label, mark: Default::default(), place, tables: Default::default(), payload: &[] }
     };
     let sent =
@@ -220,8 +229,17 @@ fn runs_that_do_not_count_leave_room_for_the_early_results_of_a_modest_one() {
     {
         let mut story = Story::new(rules);
         let (job, family) = (story.submit(0), Default::default());
-        let label =
-            Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family, extra_slots: 0 };
+        let label = Label {
+            job,
+            scope: None,
+            escrow: None,
+            has_own_scope: false,
+            kind: KIND,
+            depth: 1,
+            priority: 0,
+            family,
+            extra_slots: 0,
+        };
         let child = |_| Spawn {
             label,
             mark: Default::default(),
@@ -583,6 +601,8 @@ fn a_task_can_pass_on_100_000_tables_that_only_it_carries() {
     let label = Label {
         job,
         scope: None,
+        escrow: None,
+        has_own_scope: false,
         kind: KIND,
         depth: 1,
         priority: 0,
@@ -719,8 +739,17 @@ fn the_large_members_of_a_scope_are_placed_a_few_in_each_entry() {
     let mut story = Story::new(Rules::default());
     let (job, parent, payload) = (story.submit(0), TaskId::delivered(0), vec![0; 1_000_000]);
     let family = Default::default();
-    let label =
-        Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family, extra_slots: 0 };
+    let label = Label {
+        job,
+        scope: None,
+        escrow: None,
+        has_own_scope: false,
+        kind: KIND,
+        depth: 1,
+        priority: 0,
+        family,
+        extra_slots: 0,
+    };
     for place in [Place::After(Members::new(40))].into_iter().chain([Place::Anywhere; 40]) {
         let children = vec![Spawn {
             label,
@@ -766,8 +795,17 @@ fn the_children_of_a_wide_task_are_dropped_unread() {
     for ending in ["given up", "job cancelled", "scope cancelled"] {
         let mut story = Story::new(Rules { work_per_entry: 2000, ..Rules::default() });
         let (job, parent, family) = (story.submit(0), TaskId::delivered(0), Default::default());
-        let label =
-            Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family, extra_slots: 0 };
+        let label = Label {
+            job,
+            scope: None,
+            escrow: None,
+            has_own_scope: false,
+            kind: KIND,
+            depth: 1,
+            priority: 0,
+            family,
+            extra_slots: 0,
+        };
         let child = |place| Spawn {
             label,
             mark: Default::default(),
@@ -819,8 +857,17 @@ fn the_verdict_of_a_cancel_does_not_wait_for_disowned_tasks_but_their_tables_do(
         let mut story = Story::new(Rules::default());
         let (job, tables) = (story.submit(0), story.open_tables(3));
         let family = Default::default();
-        let label =
-            Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family, extra_slots: 0 };
+        let label = Label {
+            job,
+            scope: None,
+            escrow: None,
+            has_own_scope: false,
+            kind: KIND,
+            depth: 1,
+            priority: 0,
+            family,
+            extra_slots: 0,
+        };
         let child = |place| Spawn {
             label,
             mark: Default::default(),
@@ -853,8 +900,17 @@ fn nor_does_it_wait_for_the_references_of_tasks_in_the_queue() {
     let mut story = Story::new(Rules::default());
     let (job, tables) = (story.submit(0), story.open_tables(1000));
     let family = Default::default();
-    let label =
-        Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family, extra_slots: 0 };
+    let label = Label {
+        job,
+        scope: None,
+        escrow: None,
+        has_own_scope: false,
+        kind: KIND,
+        depth: 1,
+        priority: 0,
+        family,
+        extra_slots: 0,
+    };
     let child = |_| Spawn {
         label,
         mark: Default::default(),
@@ -1032,8 +1088,17 @@ fn a_verdict_does_not_wait_for_the_many_scopes_that_a_cancellation_has_dropped_t
     for is_job_cancelled in [true, false] {
         let mut story = Story::new(Rules { work_per_entry: 1000, ..Rules::default() });
         let (job, family) = (story.submit(0), Default::default());
-        let label =
-            Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family, extra_slots: 0 };
+        let label = Label {
+            job,
+            scope: None,
+            escrow: None,
+            has_own_scope: false,
+            kind: KIND,
+            depth: 1,
+            priority: 0,
+            family,
+            extra_slots: 0,
+        };
         let inner = [Place::After(Members::new(1)), Place::Anywhere].repeat(SCOPES);
         let places = [Place::After(Members::new(inner.len() as u32))].into_iter().chain(inner);
         let child = |place| Spawn {
@@ -1069,8 +1134,17 @@ fn a_wide_tasks_children_are_dropped_unread_though_they_open_scopes_and_differ_i
         let mut story = Story::new(Rules { work_per_entry: 2000, ..Rules::default() });
         let (job, parent, family) = (story.submit(0), TaskId::delivered(0), Default::default());
         let tables = story.open_tables(20);
-        let label =
-            Label { job, scope: None, kind: KIND, depth: 1, priority: 0, family, extra_slots: 0 };
+        let label = Label {
+            job,
+            scope: None,
+            escrow: None,
+            has_own_scope: false,
+            kind: KIND,
+            depth: 1,
+            priority: 0,
+            family,
+            extra_slots: 0,
+        };
         // The inner scopes do not end where the parts do.
         let place = |n| match n {
             0 => Place::After(Members::new(101 * 1000)),

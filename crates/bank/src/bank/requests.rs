@@ -102,6 +102,7 @@ impl Bank {
                 Ok(Reply::Ok)
             }
             Request::Ping => Ok(Reply::Ok),
+            Request::AwaitFirm(_) => Ok(Reply::Later),
             Request::CheckFlush { task, name, digest, is_second } => {
                 let task = self.identities.committing(worker).tasks.get_mut(&task);
                 let Some(task) = task else { return Ok(Reply::Ok) };

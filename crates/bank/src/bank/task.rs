@@ -344,7 +344,7 @@ impl Waiting {
 impl Task {
     /// Accepts a spawn, with shares from `pool`.
     pub fn accept(spawn: &Spawn, born: WorkerId, pool: &mut Pool, ledger: &mut Ledger) -> Task {
-        let Label { job, scope, kind, depth, priority, family, extra_slots } = spawn.label;
+        let Label { job, scope, kind, depth, priority, family, extra_slots, .. } = spawn.label;
         let tables = scope.iter().chain(&spawn.tables);
         Task {
             job: pool.withdraw(ledger, job),
@@ -460,7 +460,17 @@ impl Task {
     pub fn label(&self) -> Label {
         let Task { kind, depth, priority, family, .. } = *self;
         let extra_slots = self.needs().least.extra_slots;
-        Label { job: self.job(), scope: self.scope(), kind, depth, priority, family, extra_slots }
+        Label {
+            job: self.job(),
+            scope: self.scope(),
+            escrow: None,
+            has_own_scope: false,
+            kind,
+            depth,
+            priority,
+            family,
+            extra_slots,
+        }
     }
 
     pub fn delivery(&self, to: WorkerId, claim: Option<u64>) -> Delivery<'_> {
@@ -486,6 +496,7 @@ impl Task {
                 .as_ref()
                 .filter(|_| self.flushes() > 0)
                 .map(|it| it.flushed_as),
+            puts_wait: false,
             keeps_failing: self
                 .history
                 .as_ref()

@@ -131,14 +131,14 @@ impl Finishing<'_> {
                 ..Tally::default()
             });
         }
-        let marks = changes.add_marks(label.scope, effects.marks);
-        changes.count(label.job, marks, tally, &effects.counters);
+        let marks = changes.add_marks(&label, effects.marks);
+        changes.count(label.route_of_counts(), marks, tally, &effects.counters);
         if effects.cancels || !effects.emitted.is_empty() {
             let bytes = effects.emitted.iter().map(Emitted::bytes).sum::<usize>();
             changes.bytes += bytes + RANGE_BYTES * usize::from(effects.cancels);
             changes.add_onward(label.job, bytes);
             changes.is_heeded |= effects.cancels;
-            let report = changes.report(label.recipient());
+            let report = changes.report(label.route_of_results());
             let start = report.outputs.len();
             report.outputs.extend(effects.emitted.drain(..).map(Emitted::into_output));
             report.of_cancellers.extend(effects.cancels.then_some(start..report.outputs.len()));

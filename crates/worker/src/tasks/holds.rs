@@ -252,7 +252,7 @@ impl Holding<'_> {
                 (self.tasks.held[at].call.label.job, self.tasks.held[at].speculation);
             self.tasks
                 .changes_in(speculation)
-                .report(job)
+                .report((job, None))
                 .tally
                 .merge(Tally { requeued: 1, ..Tally::default() });
             *away_key = away_key.wrapping_add(1);

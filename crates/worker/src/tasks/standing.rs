@@ -28,6 +28,7 @@ pub(crate) struct Failure {
     /// As in [`Delivery`](allback_protocol::task::Delivery).
     pub is_given_up: bool,
     pub flushed_as: Option<u32>,
+    pub puts_wait: bool,
     pub keeps_failing: bool,
     /// Whether its run was abandoned for being late.
     pub was_late: bool,

@@ -90,6 +90,7 @@ impl Starting<'_> {
                 is_given_up: delivery.is_given_up,
                 flushed_as: delivery.flushed_as,
                 keeps_failing: delivery.keeps_failing,
+                puts_wait: delivery.puts_wait,
                 ..Default::default()
             },
         });

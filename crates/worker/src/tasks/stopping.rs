@@ -98,6 +98,10 @@ impl Stopping<'_> {
         self.tasks
             .queue
             .take_of_scopes(|scope| cancelled.binary_search(&scope).is_ok(), usize::MAX);
+        let is_void = |it: &Held| it.call.label.escrow.is_some_and(|it| cancelled.contains(&it));
+        if self.tasks.held.iter().any(|(_, task)| is_void(task)) {
+            self.tasks.queue.retain(|&at| !is_void(&self.tasks.held[at]));
+        }
         let dropped =
             self.tasks.speculations.select(|speculation| is_in(&speculation.label, cancelled));
         let mut flushes = self.tasks.speculating().drop_speculations(dropped);

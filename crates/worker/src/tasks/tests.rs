@@ -18,6 +18,8 @@ fn label(job: JobId, priority: i32) -> Label {
     Label {
         job,
         scope: None,
+        escrow: None,
+        has_own_scope: false,
         kind: Kind(0),
         depth: 0,
         priority,

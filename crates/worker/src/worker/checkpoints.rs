@@ -38,6 +38,7 @@ impl Checkpoints<'_> {
         }
         self.worker.waits.add_sender(run, ticket, Sends::Progress);
         let tasks = &mut self.worker.tasks;
+        tasks.rule_out_escrow(at);
         if !effects.is_empty() {
             tasks.marks.finish(at, &mut effects);
             tasks.windows.end_run(at);

@@ -62,8 +62,9 @@ impl Worker {
             has_finished: has_less || !changes.finished.is_empty(),
             has_members: changes.is_heeded,
             has_born: !changes.born.is_empty(),
-            is_one_job: changes.reports.len() == 1
-                && queue.jobs().eq(changes.reports.keys().copied()),
+            is_one_job: queue.jobs().len() == 1
+                && !changes.reports.is_empty()
+                && changes.reports.keys().all(|&(account, _)| queue.jobs().eq([account])),
             told_spare: self.told.load > self.told.demand.width as usize,
             was_fed: self.was_fed,
         })

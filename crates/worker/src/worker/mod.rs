@@ -5,6 +5,7 @@ mod bank_link;
 mod checkpoints;
 mod commits;
 mod driver;
+mod escrows;
 mod loans;
 mod memory;
 mod notice;
@@ -37,6 +38,7 @@ use bytes::Bytes;
 pub use self::ahead::RunsAhead;
 pub use self::bank_link::BankLink;
 pub use self::checkpoints::Checkpoints;
+pub use self::escrows::Escrows;
 pub use self::loans::Loans;
 pub use self::memory::RunMemory;
 pub use self::notice::Departure;
@@ -79,6 +81,7 @@ pub struct Worker {
     slots: Slots,
     waits: waiting::Waits,
     cancellations: Cancellations,
+    firm: escrows::Firm,
     policy: Box<dyn Policy>,
     timing: TaskStats,
     bank_stats: BankStats,
@@ -219,6 +222,7 @@ impl Worker {
             is_cluster_stopped: false,
             slots: Slots::default(),
             waits: Default::default(),
+            firm: escrows::Firm::default(),
             cancellations: Cancellations::default(),
             policy,
             timing: TaskStats::new(slots, cores),

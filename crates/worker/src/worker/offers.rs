@@ -47,6 +47,7 @@ impl Sending<'_> {
     ///
     /// The run must wait for the answer.
     pub fn flush(&mut self, run: &Run, flush: Flush, children: Vec<Call>, now: Time) -> Ticket {
+        self.worker.tasks.rule_out_escrow(run.0);
         let then = |ticket, marks: &mut Marks| Then::Flush(flush, marks.flush(run.0), ticket);
         self.stage_during(run, children, Vec::new(), then, now)
     }
