@@ -44,6 +44,9 @@ pub struct Record {
     pub disks: Vec<DiskId>,
     /// Whether it was opened in advance, and nothing has been saved in it. It may never be.
     pub is_reserved: bool,
+    /// Whether its put has returned, and its putter has then failed to save it.
+    #[serde(default)]
+    pub is_given_up: bool,
 }
 
 /// A change to the catalog, on its way through the bank's log. Applying it twice is harmless.
@@ -63,6 +66,8 @@ pub enum Change {
     Left(Vec<WorkerId>),
     /// A disk that lacks room is to do without some copies.
     Shed(Shedding),
+    /// The putter of this table will never save it.
+    GivenUp(TableId),
 }
 
 /// The copies that a disk has offered to delete, and that their tables do not need.
@@ -113,6 +118,9 @@ impl Catalog {
                 if record.digest == Some(digest) {
                     disks.into_iter().for_each(|disk| record.add(disk));
                 }
+            }
+            Change::GivenUp(table) => {
+                self.update(vec![table], |record| record.is_given_up |= record.digest.is_none());
             }
             Change::Absent(absences) => self.absences = absences,
             Change::Leaving(worker) => _ = self.leaving.insert(worker),

@@ -31,7 +31,8 @@ impl Role {
     /// Whether it may send `message`, provided that its hello has called for such messages.
     pub fn may_send(self, message: &ToBank) -> bool {
         use ToCatalog::{
-            Crowded, Leaving, Lost, RepairFailed, Repairing, Sampled, Unheard, Verified,
+            Crowded, GivenUp, Leaving, Lost, RepairFailed, Repairing, Sampled, Saving, Unheard,
+            Verified,
         };
         let is_of_a_disk = matches!(
             message,
@@ -43,6 +44,8 @@ impl Role {
                     | Leaving(..)
                     | Crowded(..)
                     | Sampled(..)
+                    | Saving { .. }
+                    | GivenUp(_)
                     | Verified(_),
                 ..
             }

@@ -70,20 +70,20 @@ impl Homes {
         question: ToCatalog,
         pick: impl Fn(Answer) -> Option<T>,
     ) -> Result<T, StoreError> {
-        let (asker, mut answers) = mpsc::unbounded_channel();
-        {
-            let mut askers = self.askers.lock();
-            askers.retain(|(_, asker)| !asker.is_closed());
-            askers.push((table, asker));
-        }
+        let mut answers = self.listen(table);
         let (mut pause, mut tries, mut patience) = (FIRST_RETRY, 0, Patience::new());
         loop {
             (self.send)(table.home(), question.clone());
             let deadline = Instant::now() + pause;
             while let Ok(answer) = timeout_at(deadline, answers.recv()).await {
                 let answer = answer.flatten().ok_or(StoreError::Freed(table))?;
-                if answer == Answer::Lost {
-                    return Err(StoreError::Lost(table));
+                match answer {
+                    Answer::Lost => return Err(StoreError::Lost(table)),
+                    Answer::Unsaved { is_obstructed, .. } => {
+                        (tries, patience) = (0, Patience::new());
+                        is_obstructed.then(|| self.obstacles.note(table));
+                    }
+                    _ => {}
                 }
                 if let Some(picked) = pick(answer) {
                     return Ok(picked);
@@ -101,6 +101,15 @@ impl Homes {
                 tracing::warn!("waiting for bank {}, the home of table {table}", table.home());
             }
         }
+    }
+
+    /// All answers about `table` from now on, and `None` for its free.
+    pub fn listen(&self, table: TableId) -> mpsc::UnboundedReceiver<Option<Answer>> {
+        let (asker, answers) = mpsc::unbounded_channel();
+        let mut askers = self.askers.lock();
+        askers.retain(|(_, asker)| !asker.is_closed());
+        askers.push((table, asker));
+        answers
     }
 
     /// Passes on an answer about `table`, or `None` if it was freed.

@@ -28,6 +28,7 @@ mod copy_writer;
 mod direct;
 mod download;
 mod drive;
+mod early;
 mod ebb;
 mod errands;
 mod error;
@@ -70,6 +71,7 @@ mod writer;
 
 pub use cache::{Counted, Lent, Mapped, MemoryPool, Reader, memory_pools, private_bytes};
 pub use download::{Download, Piece};
+pub use early::SaveNews;
 pub use ebb::release_memory;
 pub use errands::MoveError;
 pub use error::StoreError;

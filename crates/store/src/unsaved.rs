@@ -47,8 +47,11 @@ struct Served {
 pub(crate) struct Offers(Mutex<FxHashMap<TableId, Weak<Served>>>);
 
 impl Unsaved {
-    pub(crate) fn new(node: &StoreState, bytes: Bytes) -> Unsaved {
-        let (_counted, bytes) = (node.cache.count_put(bytes.len() as u64), bytes.into());
+    pub(crate) fn new(node: &StoreState, bytes: TableBytes) -> Unsaved {
+        let _counted = match bytes.is_spooled() {
+            true => node.cache.count_spool(bytes.len()),
+            false => node.cache.count_put(bytes.len()),
+        };
         Unsaved(Arc::new(Served { bytes, manifest: OnceCell::new(), readers: 0.into(), _counted }))
     }
 
@@ -57,7 +60,7 @@ impl Unsaved {
         &self.0.bytes
     }
 
-    /// Its bytes, to read them. They count as a clone.
+    /// Its bytes, which must be in memory, to read them. They count as a clone.
     pub fn body(&self) -> Bytes {
         Bytes::from_owner(InMemory(self.clone()))
     }

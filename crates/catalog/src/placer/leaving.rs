@@ -113,7 +113,9 @@ impl Placer {
                 Some(&Record { digest: None, is_reserved, .. }) => {
                     self.holders.entry(table).or_default().insert(from, now);
                     // Only a table with a reserved id can outlive its putter unsaved.
-                    is_reserved && now >= *self.unplaced.entry(table).or_insert(now) + ABANDONED
+                    is_reserved
+                        && now >= *self.unplaced.entry(table).or_insert(now) + ABANDONED
+                        && !self.unsaved.is_being_saved(table)
                 }
                 Some(record) => {
                     self.repairs.inspect(table, record, self.placement, &self.disk_list);

@@ -3,6 +3,7 @@
 mod judge;
 mod leaving;
 mod surplus;
+mod unsaved;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -17,6 +18,7 @@ use fastrand::Rng;
 
 use self::judge::Growth;
 use self::leaving::Releases;
+use self::unsaved::UnsavedTables;
 use crate::census::Census;
 use crate::disk_list::{DiskList, DiskOwner};
 use crate::missed::Missed;
@@ -53,6 +55,7 @@ pub struct Placer {
     savers: BTreeMap<TableId, WorkerId>,
     /// What the putter of each table that is not recorded yet has last said that it is saving.
     announced: BTreeMap<TableId, Digest>,
+    unsaved: UnsavedTables,
     /// The table that is about to be placed, and the worker that its readers will go to.
     meeting: Option<(TableId, WorkerId)>,
     /// Frees that leave together at the next timeout.
@@ -132,6 +135,7 @@ impl Placer {
             traffic: Traffic::default(),
             savers: BTreeMap::new(),
             announced: BTreeMap::new(),
+            unsaved: UnsavedTables::default(),
             frees: BTreeMap::new(),
             expected: BTreeMap::new(),
             releases: BTreeMap::new(),
@@ -170,6 +174,8 @@ impl Placer {
             | ToCatalog::Describe(table)
             | ToCatalog::References(table)
             | ToCatalog::Contents { table, .. }
+            | ToCatalog::Saving { table, .. }
+            | ToCatalog::GivenUp(table)
                 if catalog.is_orphan(table) =>
             {
                 self.answer(from, table, Answer::Lost);
@@ -214,7 +220,7 @@ impl Placer {
             ToCatalog::Locate(table) | ToCatalog::Find(table) => {
                 let passes_on = matches!(message, ToCatalog::Locate(_));
                 if let Some(record) = self.look_up(from, table, catalog) {
-                    if self.has_no_copy(record) {
+                    if self.has_no_copy(record) && !self.unsaved.is_being_saved(table) {
                         if catalog.is_written_off(table, record) {
                             return self.answer(from, table, Answer::Lost);
                         }
@@ -224,10 +230,16 @@ impl Placer {
                 }
             }
             ToCatalog::Awaited(table, job) => {
-                if catalog.get(table).is_some_and(|it| self.has_no_copy(it)) {
+                if catalog.get(table).is_some_and(|it| self.has_no_copy(it))
+                    && !self.unsaved.is_being_saved(table)
+                {
                     self.missed.note(table, Some(job), now);
                 }
             }
+            ToCatalog::Saving { table, is_obstructed } => {
+                self.note_saving(from, table, is_obstructed, catalog, now)
+            }
+            ToCatalog::GivenUp(table) => self.note_given_up(from, table, catalog),
             // The server answers these itself if it can, since only the bank has the list.
             ToCatalog::Describe(table)
             | ToCatalog::References(table)
@@ -307,6 +319,7 @@ impl Placer {
                         self.answer(saver, copies.table, Answer::Recorded);
                     }
                 }
+                self.answer_readers(copies.table, catalog);
                 std::slice::from_ref(&copies.table)
             }
             Change::Found(disk, tables) => {
@@ -316,7 +329,7 @@ impl Placer {
             }
             Change::Lost(_, tables) => tables,
             Change::Shed(shedding) => return self.finish_shedding(shedding, catalog),
-            Change::Absent(_) | Change::Leaving(_) | Change::Left(_) => return,
+            Change::Absent(_) | Change::Leaving(_) | Change::Left(_) | Change::GivenUp(_) => return,
         };
         for &table in changed {
             if let Some(record) = catalog.get(table) {
@@ -337,6 +350,7 @@ impl Placer {
         self.trees.remove(&table);
         self.savers.remove(&table);
         self.announced.remove(&table);
+        self.unsaved.forget(table);
         self.unplaced.remove(&table);
         self.trials.remove(&table);
         self.proofs.forget(table);
@@ -351,6 +365,7 @@ impl Placer {
         catalog.leaving.iter().for_each(|&worker| self.disk_list.note_leaving(worker));
         self.growth.watch(&self.disk_list, now);
         self.disk_list.forgive(now);
+        self.unsaved.tick(now);
         self.missed.forget_old(now);
         self.shortage.forget_old(now);
         if let Some((census, _)) = self.next_census.take_if(|it| now >= it.1) {
@@ -410,7 +425,8 @@ impl Placer {
     /// How much it keeps about tables. Once they are all freed, this comes down to zero.
     pub fn remembered(&self) -> usize {
         let lists = self.holders.len() + self.trees.len() + self.savers.len() + self.frees.len();
-        lists + self.announced.len() + self.trials.len() + self.repairs.remembered()
+        let puts = self.announced.len() + self.unsaved.len() + self.trials.len();
+        lists + puts + self.repairs.remembered()
     }
 
     /// The next thing to do.
@@ -517,7 +533,9 @@ impl Placer {
         passes_on: bool,
         now: Time,
     ) {
-        let Some(digest) = record.digest else { return };
+        let Some(digest) = record.digest else {
+            return self.put_off(from, table, record, passes_on, now);
+        };
         self.holders.entry(table).or_default().insert(from, now);
         let mut sources: Vec<_> =
             record.disks.iter().filter_map(|&disk| self.disk_list.by_disk(disk)).collect();

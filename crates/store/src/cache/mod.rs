@@ -88,6 +88,8 @@ pub(crate) struct Cache {
     own: Mutex<Own>,
     small_bytes: Arc<AtomicU64>,
     putting_bytes: Arc<AtomicU64>,
+    /// What waits in writers' files after its put has returned.
+    spooled_bytes: Arc<AtomicU64>,
     /// Tells [`Cache::tend`] that the index is out of date.
     changed: Notify,
 }
@@ -250,6 +252,7 @@ impl Cache {
             own: Mutex::new(own),
             small_bytes: Arc::default(),
             putting_bytes: Arc::default(),
+            spooled_bytes: Arc::default(),
             changed: Notify::new(),
         })
     }
@@ -675,9 +678,15 @@ impl Cache {
         counted
     }
 
+    /// Counts bytes that wait in a writer's file. They take no memory, but share the window of what is unsaved.
+    pub fn count_spool(&self, bytes: u64) -> Counted {
+        Counted::new(&self.spooled_bytes, bytes)
+    }
+
     pub fn has_room_for_unsaved(&self, len: u64) -> bool {
         let (half, members) = (self.budget.memory / 2, self.own.lock().seen.members.max(1));
-        len <= half && self.putting_bytes.load(Relaxed) <= half / members
+        let unsaved = self.putting_bytes.load(Relaxed) + self.spooled_bytes.load(Relaxed);
+        len <= half && unsaved <= half / members
     }
 
     /// Refuses to map `len` bytes beside those `in_hand`, if that could never be done here.
