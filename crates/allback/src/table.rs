@@ -6,7 +6,7 @@ use std::fmt;
 
 use allback_protocol::TableId;
 use allback_protocol::nesting::Extent;
-use allback_worker::{Handle, Handles};
+use allback_worker::{Handle, Handles, LEAST_EARLY_BYTES};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
@@ -223,7 +223,12 @@ impl<'de> Deserialize<'de> for TableRef {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let Mention { table_index, len, nesting } = Mention::deserialize(deserializer)?;
         let handle = BESIDE.with_borrow(|tables| tables.get(table_index).cloned());
-        Ok(TableRef { handle: handle.ok_or_else(|| de::Error::custom(UNCOUNTED))?, len, nesting })
+        let handle = handle.ok_or_else(|| de::Error::custom(UNCOUNTED))?;
+        // Its reader need not ask its home whether it is of an early put.
+        if handle.is_doubtful() && (len < LEAST_EARLY_BYTES || nesting > 0) {
+            handle.end_doubt();
+        }
+        Ok(TableRef { handle, len, nesting })
     }
 }
 

@@ -11,12 +11,15 @@
 //! The same goes for a table that was reached through another, or that came with a return. Outside a
 //! loan or claim such a handle is **loose**: until it has a share, the worker keeps the tables that it
 //! may be inside, and does not clear the epoch in which its bank may hold it back.
+//!
+//! A table of an [early put](crate::EarlyPuts) passes for saved in all of this. Its handles are **doubtful** instead,
+//! which concerns only the runs that use them.
 
 use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 use std::ops::Bound;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
 use allback_protocol::TableId;
@@ -41,6 +44,10 @@ const MAX_PASSED: usize = 2 << 10;
 const UNKNOWN: u64 = 0;
 const SAVED: u64 = u64::MAX;
 
+/// A table's doubt only rises: from none, through this, to being known to have its copies on record.
+const DOUBTFUL: u8 = 1;
+const BEYOND_DOUBT: u8 = 2;
+
 /// The references in a table, as a worker holds them.
 pub type References = Vec<(Handle, Extent)>;
 
@@ -57,7 +64,7 @@ pub struct PutBy {
     pub inside: u64,
 }
 
-/// But for what is set once, only [`Tables`] changes any of this. It is here to save a lookup.
+/// But for its doubt and what is set once, only [`Tables`] changes any of this. It is here to save a lookup.
 #[derive(Debug)]
 struct Reach {
     table: TableId,
@@ -77,6 +84,7 @@ struct Reach {
     is_unrecorded: AtomicBool,
     /// [`SAVED`], which is for good, or [`UNKNOWN`], or the serial number of its unsaved table.
     standing: AtomicU64,
+    doubt: AtomicU8,
 }
 
 impl allback_sched::Carried for Handle {
@@ -110,6 +118,7 @@ impl Handle {
             is_asked_for,
             is_unrecorded,
             standing,
+            doubt: AtomicU8::new(0),
         };
         Handle(Arc::new(reach))
     }
@@ -158,6 +167,26 @@ impl Handle {
     #[inline]
     pub fn may_be_unsaved(&self) -> bool {
         self.0.standing.load(Relaxed) != SAVED
+    }
+
+    /// Whether it may be of an early put whose save has not ended. It may then be lost with its putter.
+    #[inline]
+    pub fn is_doubtful(&self) -> bool {
+        self.0.doubt.load(Relaxed) == DOUBTFUL
+    }
+
+    /// Call it before a run gets the handle from an early put, or with a task that is in an escrow.
+    ///
+    /// One that is an unsaved table here is small, and a hold waits for it.
+    pub fn doubt(&self) {
+        if self.0.doubt.load(Relaxed) == 0 && self.unsaved_table().is_none() {
+            self.0.doubt.fetch_max(DOUBTFUL, Relaxed);
+        }
+    }
+
+    /// Records that it is of no early put that could still be lost.
+    pub fn end_doubt(&self) {
+        self.0.doubt.store(BEYOND_DOUBT, Relaxed);
     }
 
     /// Whether a commit can name it.

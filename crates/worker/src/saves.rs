@@ -14,6 +14,8 @@ pub(crate) struct Saves {
     in_flight: Vec<TableId>,
     /// The runs that wait until a stub is saved.
     waiting: Vec<(Ticket, Handle)>,
+    /// How many saves of [early puts](crate::EarlyPuts) have yet to end.
+    pub early: u32,
 }
 
 impl Saves {

@@ -77,6 +77,7 @@ impl Context {
         let bound = Some(Box::new(Bound { name: name.into(), sense, score }));
         let offer = Emitted { bound, ..payload::encode_result(result)? };
         self.watch(self.identity.check(&offer.tables))?;
+        self.await_saves(&offer.tables)?;
         let may_have_to_wait = self.spending.offer(&offer);
         // It is given back while the worker's next commit is full, or the job is frozen.
         let (identity, burst, mut offer) = (self.identity.clone(), self.burst.clone(), Some(offer));

@@ -44,6 +44,7 @@ impl Context {
             return Err(Error::CheckpointInScope);
         }
         self.check_sound()?;
+        self.settle()?;
         let mut heir = self.replacement(Place::Anywhere, rest)?;
         if rest.pool().is_none() {
             let kind = heir.label.kind;

@@ -10,6 +10,7 @@ mod checkpoint;
 mod context;
 mod crash;
 mod dynamic;
+mod escrow;
 mod failure;
 mod fetching;
 mod flush;

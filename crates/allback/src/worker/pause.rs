@@ -17,6 +17,7 @@ use allback_worker::{Effects, Run};
 use tokio::runtime;
 
 use super::context::{Context, Gathered, Pause, Then};
+use super::escrow::Doubts;
 use super::flush::Flushes;
 use super::spending::Spending;
 use crate::TaskError;
@@ -115,6 +116,7 @@ pub(super) struct Paused {
     pub mark: Mark,
     /// What it has made so far, if anything.
     pub effects: Option<Box<Effects>>,
+    pub doubts: Option<Box<Doubts>>,
     /// How long it has been on a thread so far.
     pub took: Duration,
 }

@@ -55,6 +55,7 @@ impl Context {
         self.add_child(place, task)?;
         let mut call = self.children().pop().expect("it was just spawned");
         self.spending.children_bytes = bytes;
+        self.await_own_saves(&call.tables)?;
         self.gathered.iter().for_each(|gathered| gathered.hand_on(&mut call));
         Ok(call)
     }

@@ -21,6 +21,7 @@ impl Context {
         if may_keep(self, Made::Results, bytes) {
             return Ok(());
         }
+        self.settle()?;
         self.effects.has_sent_ahead = true;
         let results = std::mem::take(&mut self.effects.emitted);
         if let Outcome::Unwanted(results) = send_ahead(self, Vec::new(), results)? {
@@ -51,6 +52,7 @@ impl Context {
 /// An offer or a checkpoint leaves at once, whatever the window. So its run waits afterwards, if that is used up.
 pub(super) fn wait_after_offers(cx: &mut Context) -> Result<(), Error> {
     if cx.identity.with(|state, _| state.worker.sending().has_used_up_window(cx.label.job)) {
+        cx.settle()?;
         send_ahead(cx, Vec::new(), Vec::new())?;
     }
     Ok(())
@@ -63,6 +65,7 @@ fn ask_for_children(cx: &mut Context) -> Result<(), Error> {
     }
     let (made, bytes) = cx.spending.ask_for_children();
     if !may_keep(cx, made, bytes) {
+        cx.settle()?;
         cx.effects.has_sent_ahead = true;
         let children = cx.take_children_to_send();
         cx.spending.note_children_sent(children.len());

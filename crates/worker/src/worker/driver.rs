@@ -154,7 +154,8 @@ impl Worker {
         }
         self.puts().tend_tables(now);
         if self.lifecycle.is_draining() {
-            let is_saving = self.tasks.tables.unsaved_tables.has_promises(now);
+            let is_saving =
+                self.saves.early > 0 || self.tasks.tables.unsaved_tables.has_promises(now);
             let has_orphans = self.awaits_orphans && self.tasks.has_orphans();
             if self.tasks.is_drained() && !is_saving && !has_orphans {
                 self.departure().end_drain();

@@ -35,10 +35,11 @@ impl Worker {
 }
 
 impl Escrows<'_> {
-    /// Whether a copy of the task of `run` could stand in for it. If not, its puts had better wait.
-    pub fn may_open(&self, run: &Run) -> bool {
+    /// Whether a copy of the task of `run` could stand in for it, with `results` of so many bytes. If not, its puts had
+    /// better wait.
+    pub fn may_open(&self, run: &Run, results: usize) -> bool {
         let task = &self.worker.tasks[run.0];
-        !task.failure.puts_wait && !task.is_sticky && task.call.bytes() <= DEPOSIT_BYTES
+        !task.failure.puts_wait && !task.is_sticky && task.call.bytes() + results <= DEPOSIT_BYTES
     }
 
     /// Puts all the `effects` of a run that has returned into a new escrow, behind an understudy with this new `mark`.
@@ -63,11 +64,7 @@ impl Escrows<'_> {
             || effects.emitted.iter().any(|result| result.bound.is_some());
         let names_unsaved =
             |result: &Emitted| result.tables.iter().any(|it| unsaved.contains(&it.table()));
-        if !self.may_open(run)
-            || is_final
-            || task.bytes() + results > DEPOSIT_BYTES
-            || effects.emitted.iter().any(names_unsaved)
-        {
+        if !self.may_open(run, results) || is_final || effects.emitted.iter().any(names_unsaved) {
             return false;
         }
         let Ok(count) = u32::try_from(effects.children.len()) else { return false };

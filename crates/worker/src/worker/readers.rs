@@ -15,10 +15,13 @@ use allback_sched::{Spread, WaitingReaders};
 use super::Worker;
 use crate::tasks::State;
 use crate::tasks::Step;
-use crate::{Call, Run};
+use crate::{Call, Handle, Run};
 
 /// How many tasks it looks at, at most, for each that it deals out.
 const LOOKS: usize = 16;
+/// About what a reader loses by waiting for a save and the fetch after it, on a busy fleet.
+const LEAST_SAVE: Time = Time::from_millis(200);
+const SAVE_BYTES_PER_S: f64 = 50e6;
 
 /// A worker's tasks that read large tables, and its dealings with those who could take some.
 pub struct Readers<'a> {
@@ -61,6 +64,27 @@ impl Readers<'_> {
             && !task.is_sticky
             && self.worker.tasks.read_stats.should_follow(&label, access, cost);
         follows && self.restart_at(run, Place::Reader(Spread::key_of(access.table)), now)
+    }
+
+    /// The same for a `table` that its `putter` is still saving. Anywhere else the run would wait for all of that, and then
+    /// fetch it. Tasks of a type that mostly reads stay, or they would all be at the putter when it is saved.
+    pub fn follow_putter(
+        &mut self,
+        run: &Run,
+        (table, len): (&Handle, u64),
+        putter: WorkerId,
+        restart: Time,
+        now: Time,
+    ) -> bool {
+        let (task, read_stats) = (&self.worker.tasks[run.0], &self.worker.tasks.read_stats);
+        let cost = self.worker.time_worked(run, now) + restart + self.worker.bank_stats.detour();
+        let follows = self.worker.session.id() != Some(putter)
+            && !task.is_reader
+            && !task.is_sticky
+            && read_stats.passes_on(&task.call.label, 1)
+            && !read_stats.is_read_here(std::slice::from_ref(table))
+            && cost < LEAST_SAVE + Time::from_secs_f64(len as f64 / SAVE_BYTES_PER_S);
+        follows && self.restart_at(run, Place::Beside(putter), now)
     }
 
     /// Abandons `run`, and has its task start anew at `place`. Says whether that could be done.

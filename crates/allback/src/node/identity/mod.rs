@@ -1,5 +1,6 @@
 //! One identity's state, shared by the thread that drives it and the threads that use it.
 
+mod early;
 mod importing;
 mod tables;
 #[cfg(test)]
@@ -23,6 +24,7 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::{Notify, oneshot, watch};
 
+pub(crate) use self::early::EarlySave;
 pub(crate) use self::importing::import_tables;
 pub(crate) use self::tables::{NewTable, Putting};
 use super::alarm::{Alarm, DriverTurns, NEAR, Summons};
@@ -371,10 +373,20 @@ impl Identity {
         self: &Arc<Self>,
         start: impl FnOnce(&mut Worker, Time) -> Ticket,
     ) -> oneshot::Receiver<Outcome> {
+        self.begin_asking_if(|worker, now| Some(start(worker, now))).expect("there is a ticket")
+    }
+
+    /// The same, unless `start` finds that there is nothing to ask.
+    pub fn begin_asking_if(
+        self: &Arc<Self>,
+        start: impl FnOnce(&mut Worker, Time) -> Option<Ticket>,
+    ) -> Option<oneshot::Receiver<Outcome>> {
         let (asker, answer) = oneshot::channel();
-        self.with(|state, now| state.waiting.insert(start(&mut state.worker, now), asker));
+        self.with(|it, now| {
+            start(&mut it.worker, now).map(|ticket| it.waiting.insert(ticket, asker))
+        })?;
         self.stir();
-        answer
+        Some(answer)
     }
 
     /// The second half.

@@ -59,6 +59,7 @@ impl Context {
             return Err(Error::FlushInScope);
         }
         self.check_sound()?;
+        self.settle()?;
         let has_children = self.has_unflushed_children();
         let Flushes { names, saved, .. } = &mut **self.flushes.get_or_insert_default();
         let is_second = match names.get(&name) {
