@@ -3,6 +3,7 @@
 //! Each comes with deliberately broken variants, which show that the check can fail.
 
 pub mod credit;
+pub mod escrows;
 pub mod first_start;
 pub mod loans;
 pub mod moved_seats;
