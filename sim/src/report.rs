@@ -53,6 +53,8 @@ report! {
         cut_tasks,
         /// Those of the cuts that had waits for shared goals.
         cut_graphs,
+        /// Entries after which tasks of workers that had gone, or had let them go, waited for the end of a cut.
+        strandings,
         /// Orders that were refused because their cut was gone.
         lost_cuts,
         /// Jobs that ended as suspended.

@@ -167,6 +167,7 @@ pub fn interrupt(seed: u64, trace: bool) -> Report {
         }
     });
     storm.kinds.retain(|&kind| kind != Kind::LoseBank);
+    storm.hunter = seed.is_multiple_of(2).then(|| Rng::with_seed(seed.rotate_left(16)));
     storm.plan_removals(seed, 3);
     storm.rage();
     storm.world.settle()
@@ -215,6 +216,8 @@ struct Storm {
     hand_overs: Option<Rng>,
     /// The same for the barriers at which banks are stopped.
     barriers: Option<Rng>,
+    /// The same for the workers that die while a job is at rest for a cut.
+    hunter: Option<Rng>,
     /// What is still to be removed, and from when on.
     removals: Vec<(Duration, Removal)>,
     may_have_lost_tables: bool,
@@ -288,6 +291,7 @@ impl Storm {
             ends,
             hand_overs,
             barriers: (seed % 4 == 1).then(|| Rng::with_seed(seed.rotate_left(32))),
+            hunter: None,
             may_wipe_worker,
             removals,
             may_have_lost_tables,
@@ -350,6 +354,7 @@ impl Storm {
                 self.world.run(at.saturating_sub(self.world.now()));
                 self.world.inject(end);
             }
+            self.hunt_until(next);
             self.world.run(next.saturating_sub(self.world.now()));
             self.hand_over();
             self.set_barrier();
@@ -372,6 +377,18 @@ impl Storm {
         while tasks(&self.world) == before && self.world.step(end) {}
         for _ in 0..self.rng.usize(..60) {
             self.world.step(end);
+        }
+    }
+
+    /// A cut takes milliseconds, so few other deaths fall into one. A worker that is started again is fenced at once.
+    fn hunt_until(&mut self, end: Duration) {
+        let Some(rng) = &mut self.hunter else { return };
+        let world = &mut self.world;
+        while !world.is_any_job_fixed() && world.step(end) {}
+        let worker = world.worker(rng.usize(..world.shape.workers.len()));
+        if world.is_any_job_fixed() && world.is_running(worker) {
+            world.inject(Fault::Kill(worker));
+            world.inject(Fault::Start(worker));
         }
     }
 

@@ -279,6 +279,12 @@ impl World {
         self.shared.checker().state.bank(BankId(bank)).bytes()
     }
 
+    /// Whether some job has come to rest for a cut, and not gone on yet.
+    pub fn is_any_job_fixed(&self) -> bool {
+        let leaders = (0..self.shape.banks.len() as u16).filter_map(|bank| self.leader(bank));
+        leaders.filter_map(|it| self.replica(it)).any(|it| it.server.bank().has_fixed_jobs())
+    }
+
     /// How many loans a bank counts as taken back from borrowers that had gone.
     pub fn loans_gone(&self, bank: u16) -> u64 {
         self.shared.checker().state.bank(BankId(bank)).totals().loans_taken_back.gone

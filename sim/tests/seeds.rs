@@ -31,6 +31,7 @@ fn every_promise_holds_for_jobs_that_are_suspended_and_resumed() {
     let report = run(40, interrupt);
     assert!(report.resumed > 5 * report.seeds && report.cut_tasks > report.cuts, "{report:#?}");
     assert!(report.cut_graphs > 0 && report.lost_cuts > 0, "{report:#?}");
+    assert!(report.strandings > 0, "{report:#?}");
 }
 
 #[test]

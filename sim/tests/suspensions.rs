@@ -54,6 +54,49 @@ fn a_large_frontier_on_disk_is_cut_while_runs_keep_ending() {
     assert!(report.cut_tasks > 2500 && report.resumed == 1, "{report:#?}");
 }
 
+/// Workers die in every way, and come back. A copy takes as long as several of them.
+#[test]
+fn a_job_is_cut_while_a_worker_dies_every_two_seconds() {
+    const TASKS: u64 = 1500;
+    let steps = |n: u64| {
+        let work = Step::Work(ms(1000 + n * 7919 % 12_000));
+        match n % 4 {
+            0 => vec![Step::Sticky(n), work],
+            1 => vec![Step::Err(2), work],
+            2 => vec![Step::Put, Step::Emit { tables: 1, padding: 50_000 }, work],
+            _ => vec![work],
+        }
+    };
+    for (seed, mode) in (0..4).zip([Mode::KeepRunning, STOP].into_iter().cycle()) {
+        let shape = Shape { slots: 16, work_per_entry: 1, ..two_banks(seed, ms(20_000), mode) };
+        let workers = [0, 1].repeat(3).into_iter().map(Some).collect();
+        let shape = Shape { workers, note_units: u32::MAX, ..shape };
+        let mut world = world(Shape { snapshot_after_bytes: 1 << 20, ..shape });
+        fan_out(&mut world, TASKS, steps);
+        world.run(ms(19_000));
+        // Each entry copies one task.
+        let replicas = world.replicas(0).chain(world.replicas(1));
+        replicas.for_each(|it| world.inject(Fault::SlowDisk(it, ms(30))));
+        let mut deaths = 0;
+        while world.report().whole_cuts == 0 {
+            assert!(deaths < 20, "seed {seed}: there is no cut");
+            let worker = world.worker(deaths % 6);
+            world.inject([Fault::Kill, Fault::PowerOff, Fault::Drain][(deaths + deaths / 6) % 3](
+                worker,
+            ));
+            world.run(ms(1500));
+            world.inject(Fault::Kill(worker));
+            world.inject(Fault::Start(worker));
+            world.run(ms(500));
+            deaths += 1;
+        }
+        assert!(deaths > 2, "seed {seed}: the copy was too quick to show anything");
+        // A client sometimes cannot write what it has read, and then the job goes on in its place.
+        let report = world.settle();
+        assert_eq!((report.cuts, report.lost_cuts, report.done), (1, 0, 1), "seed {seed}");
+    }
+}
+
 /// Unless their ends are kept back, no copy is whole until few runs are left.
 #[test]
 fn a_cut_does_not_wait_for_runs_to_stop_ending() {

@@ -14,6 +14,7 @@ use super::child_batch::ChildBatch;
 use super::events::Stamp;
 use super::holdings::{TaskHoldings, Waiting};
 use super::identities::Staged;
+use super::returned::Returned;
 use super::task_queue::TaskQueue;
 use super::task_report::TaskReport;
 
@@ -88,6 +89,16 @@ impl Bank {
     /// The live workers that can run tasks.
     pub fn workers(&self) -> impl Iterator<Item = WorkerId> {
         super::queues::workers(&self.identities).map(|(&worker, _)| worker)
+    }
+
+    /// Whether a job is at rest here for a cut.
+    pub fn has_fixed_jobs(&self) -> bool {
+        self.parts.is_any_fixed()
+    }
+
+    /// Whether tasks have come back from workers during a cut, and wait for its end.
+    pub fn has_stranded_tasks(&self) -> bool {
+        !self.identities.stranded.is_empty()
     }
 
     /// How many workers and clients are live.
@@ -213,14 +224,17 @@ impl Bank {
                 .tasks
                 .values()
                 .for_each(|task| all(&mut task.shares(), Spot::Task(id), task.since));
-            for Staged { reports, end, .. } in identity.staged.values() {
-                let mut shares = reports.iter().chain(end).flat_map(TaskReport::shares);
-                all(&mut shares, Spot::Staged(id), unknown);
-            }
             for (share, since) in identity.handles.values() {
                 all(&mut once(share), Spot::Handle(id), *since);
             }
             all(&mut identity.remote_calls.shares(), Spot::Handle(id), unknown);
+        }
+        for (id, Staged { reports, end, .. }) in self.identities.staged() {
+            let mut shares = reports.iter().chain(end).flat_map(TaskReport::shares);
+            all(&mut shares, Spot::Staged(id), unknown);
+        }
+        for (_, Returned { task, .. }) in self.identities.stranded.all() {
+            all(&mut task.shares(), Spot::Queued, task.since);
         }
         for (_, part) in self.parts.iter() {
             for (id, share) in part.early_results.shares() {
@@ -288,9 +302,8 @@ fn queues(bank: &Bank) -> impl Iterator<Item = (&TaskQueue, Spot<'static>)> {
 }
 
 fn child_batches(bank: &Bank) -> impl Iterator<Item = (&ChildBatch, Spot<'static>)> {
-    let staged = bank.identities.live.iter().flat_map(|(&id, identity)| {
-        let child_batches = identity.staged.values().flat_map(|staged| &staged.children);
-        child_batches.map(move |children| (children, Spot::Staged(id)))
+    let staged = bank.identities.staged().flat_map(|(id, staged)| {
+        staged.children.iter().map(move |children| (children, Spot::Staged(id)))
     });
     let others = bank.parts.unplaced().chain(bank.deferred.child_batches());
     staged.chain(others.map(|children| (children, Spot::Queued)))

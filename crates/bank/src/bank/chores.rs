@@ -53,7 +53,7 @@ impl Chore {
 
     fn is_due(self, bank: &Bank) -> bool {
         match self {
-            Chore::PlaceDisplaced => bank.queues.has_displaced(),
+            Chore::PlaceDisplaced => bank.queues.has_displaced(&bank.parts),
             Chore::MoveSticky => sticky::can_move(bank),
             Chore::PlaceChildren => bank.parts.any(Has::Unplaced),
             Chore::LookUpGoals => bank.parts.any(Has::GoalsToLookUp),

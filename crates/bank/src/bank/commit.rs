@@ -6,8 +6,9 @@ use allback_protocol::commit::{Commit, Flush, Hindrance, Part, Report};
 use allback_protocol::credential::Role;
 use allback_protocol::limits::{Limit, MAX_FLUSHES, shorten};
 use allback_protocol::loan::Claim;
+use allback_protocol::standing::FailedRun;
 use allback_protocol::summary::MAX_JOBS;
-use allback_protocol::task::{Place, Spawn};
+use allback_protocol::task::Spawn;
 use allback_protocol::{AccountId, TaskId, WorkerId};
 use rustc_hash::FxHashMap;
 
@@ -20,7 +21,8 @@ use super::heirs::Heirs;
 use super::identities::{Identity, ShareSource, Staged};
 use super::opening::Opening;
 use super::retries::{Cost, Replacement};
-use super::task::{Origin, Task};
+use super::returned::Cause;
+use super::task::Task;
 use super::task_report::TaskReport;
 use super::vetting::{Breach, read_commit, spawns, vet};
 use super::{Bank, Effect, early_payloads, marks};
@@ -187,26 +189,18 @@ impl Bank {
             task.history.get_or_insert_default().replacement.get_or_insert(Replacement::Named);
         }
         commit.outgrowths.into_iter().for_each(|it| identity.tasks.note_outgrowth(it));
-        let mut take_back = |id| identity.take_back(id, deferred);
-        let given_up: Vec<_> = commit.given_up.into_iter().filter_map(&mut take_back).collect();
-        let passed = commit.passed.into_iter().filter_map(|(id, to)| Some((to, take_back(id)?)));
-        let passed: Vec<_> = passed.collect();
-        let erred = commit.erred.into_iter().filter_map(|run| Some((take_back(run.task)?, run)));
-        let erred: Vec<_> = erred.collect();
+        let failed =
+            |run: FailedRun| (run.task, Cause::Failed(self.site_of(worker), run.into(), Cost::Run));
+        let causes = Vec::from_iter(commit.erred.into_iter().map(failed))
+            .into_iter()
+            .chain(commit.given_up.into_iter().map(|id| (id, Cause::GivenUp)))
+            .chain(commit.passed.into_iter().map(|(id, to)| (id, Cause::Shed(to))));
+        let identity = self.identities.committing(worker);
+        let returned = Vec::from_iter(causes.filter_map(|(id, cause)| identity.let_go(id, cause)));
         self.note_successes(worker, commit.successes, retried);
 
         // Whatever leaves this worker goes on its way.
-        for (task, run) in erred {
-            let site = self.site_of(worker);
-            self.retry(site, task, run, Cost::Run);
-        }
-        given_up.into_iter().for_each(|task| self.place_here(Place::Anywhere, task));
-        for (place, mut task) in passed {
-            if let Place::Away(_) = place {
-                task.born = Origin::new(worker, true);
-            }
-            self.place(place, task);
-        }
+        returned.into_iter().for_each(|it| self.send_on(worker, it));
         self.disown(worker, commit.disowned);
         claimed.into_iter().for_each(|(claim, task)| self.pass_claimed(claim, task));
         let mut opening = Opening::default();

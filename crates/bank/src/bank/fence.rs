@@ -10,6 +10,7 @@ use allback_protocol::task::Place;
 
 use super::identities::Identities;
 use super::retries::Cost;
+use super::returned::Cause;
 use super::task::Task;
 use super::task_report::TaskReport;
 use super::{Bank, Halt};
@@ -52,7 +53,9 @@ impl Bank {
             self.site_of(worker);
             let newcomer = self.identities.committing(worker);
             if let Some(mut task) =
-                self.queues.set_aside.take_awaiting(&mut self.parts, |it| newcomer.takes(it))
+                self.queues
+                    .set_aside
+                    .take_awaiting(&mut self.parts, &self.windows, |it| newcomer.takes(it))
             {
                 (task.since, task.history.get_or_insert_default().next) = (self.events.now(), None);
                 newcomer.tasks.deliver(task, true);
@@ -107,13 +110,15 @@ impl Bank {
         let (has_lent, mut held_back) = (identity.profile.inbox.is_some(), BTreeSet::new());
         let mut fatal = BTreeMap::from_iter(fatal.into_iter().map(|run| (run.task, run)));
         for id in identity.tasks.ids() {
-            let mut task = identity.take_back(id, &mut self.deferred).expect("it was just listed");
-            let tables = task.tables_mut().filter(|it| has_lent && held_back.insert(it.account()));
+            let cause = match identity.standing.site.zip(fatal.remove(&id)) {
+                Some((site, run)) => Cause::Failed(site, run.into(), Cost::Process),
+                None => Cause::Orphaned,
+            };
+            let mut returned = identity.let_go(id, cause).expect("it was just listed");
+            let tables = returned.task.tables_mut();
+            let tables = tables.filter(|it| has_lent && held_back.insert(it.account()));
             self.epochs.hold_back(tables.map(|share| self.ledger.split(share)));
-            match identity.standing.site.zip(fatal.remove(&id)) {
-                Some((site, run)) => self.retry(site, task, run, Cost::Process),
-                None => self.requeue(task),
-            }
+            self.send_on(worker, returned);
         }
         let kept = identity.handles.into_values().map(|(share, _)| share);
         if has_lent {
@@ -130,7 +135,7 @@ impl Bank {
         self.send_home(report);
     }
 
-    fn requeue(&mut self, mut task: Task) {
+    pub(super) fn requeue(&mut self, mut task: Task) {
         self.count_requeued(&mut task);
         match task.tables.last().filter(|_| task.is_reader && !task.is_large()) {
             // Readers of one table stay together, or every worker would fetch it.

@@ -62,8 +62,7 @@ impl<'a> Frontier<'a> {
 
     fn early_children(&self) -> SizesByJob {
         let mut sizes = SizesByJob::default();
-        let staged = self.identities.live.values().flat_map(|identity| identity.staged.values());
-        let early = staged.flat_map(|staged| staged.early_children());
+        let early = self.identities.staged().flat_map(|(_, staged)| staged.early_children());
         early.filter_map(ChildBatch::memory_size).for_each(|size| sizes.add(size));
         sizes
     }
@@ -113,10 +112,10 @@ impl<'a> Frontier<'a> {
     }
 
     fn other_sizes(self) -> impl Iterator<Item = MemorySize> {
-        let staged = self.identities.live.values().flat_map(|identity| identity.staged.values());
-        let child_batches = staged.flat_map(|staged| &staged.children);
+        let child_batches = self.identities.staged().flat_map(|(_, staged)| &staged.children);
+        let stranded = self.identities.stranded.all().map(|(_, it)| it.task.memory_size());
         let spills = self.parts.spills().map(|(job, spill)| (job, spill.memory_bytes()));
-        child_batches.filter_map(ChildBatch::memory_size).chain(spills)
+        child_batches.filter_map(ChildBatch::memory_size).chain(stranded).chain(spills)
     }
 }
 

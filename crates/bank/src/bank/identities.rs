@@ -11,7 +11,7 @@ use allback_protocol::loan::{Cleared, Epoch};
 use allback_protocol::message::Profile;
 use allback_protocol::summary::QueueSummary;
 use allback_protocol::task::Kind;
-use allback_protocol::{AccountId, TableId, TaskId, WorkerId, pool};
+use allback_protocol::{AccountId, JobId, TableId, TaskId, WorkerId, pool};
 use allback_sched::balance::WorkerLoad;
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,7 @@ use super::deferred::{Deferred, DeferredWork};
 use super::early_results::Early;
 use super::events::Stamp;
 use super::remote_call::RemoteCalls;
+use super::returned::Stranded;
 
 use super::held_tasks::HeldTasks;
 use super::sizes::MemorySize;
@@ -43,6 +44,8 @@ pub(crate) struct Identities {
     /// pool tasks wait once that has shrunk to nothing.
     #[serde(default)]
     former_types: VecDeque<(Kind, String)>,
+    #[serde(default)]
+    pub(super) stranded: Stranded,
 }
 
 /// One live identity.
@@ -132,6 +135,14 @@ impl Staged {
         self.unconfirmed = self.unconfirmed.min(self.children.len());
     }
 
+    pub fn undo(mut self, deferred: &mut DeferredWork) {
+        self.set_counts(false);
+        let Staged { children, reports, end, .. } = self;
+        deferred.add(end.map(Deferred::Send));
+        let children = children.into_iter().map(Deferred::Discard);
+        deferred.add(children.chain(reports.into_iter().map(Deferred::Undo)));
+    }
+
     /// Decides whether what was sent ahead is to count.
     pub fn set_counts(&mut self, decision: bool) {
         self.unconfirmed = if decision { 0 } else { self.children.len() };
@@ -154,9 +165,21 @@ impl Identities {
         self.live.iter().find(|(_, identity)| identity.profile.nonce == nonce).map(|(&id, _)| id)
     }
 
+    /// What unfinished tasks have made, each with the worker of its run. That may have gone, if the task is stranded.
+    pub(super) fn staged(&self) -> impl Iterator<Item = (WorkerId, &Staged)> {
+        let live =
+            self.live.iter().flat_map(|(&id, it)| it.staged.values().map(move |it| (id, it)));
+        live.chain(self.stranded.all().filter_map(|(id, it)| Some((id, it.staged.as_deref()?))))
+    }
+
+    /// How many tasks each job has at each worker, and how many are stranded.
+    pub(super) fn counts(&self) -> impl Iterator<Item = (JobId, usize)> {
+        self.live.values().flat_map(|it| it.tasks.counts().iter()).chain(self.stranded.counts())
+    }
+
     /// The results that wait here for the ends of their tasks.
     pub(super) fn staged_results(&self) -> impl Iterator<Item = MemorySize> {
-        self.live.values().flat_map(|it| it.staged.values()).filter_map(|staged| staged.results)
+        self.staged().filter_map(|(_, staged)| staged.results)
     }
 
     /// Who is in the bucket that a key maps to.
@@ -338,13 +361,7 @@ impl Identity {
 
     /// Takes a task back unfinished, and undoes what its run staged.
     pub(super) fn take_back(&mut self, id: TaskId, deferred: &mut DeferredWork) -> Option<Task> {
-        if let Some(mut staged) = self.staged.remove(&id) {
-            staged.set_counts(false);
-            let Staged { children, reports, end, .. } = staged;
-            deferred.add(end.map(Deferred::Send));
-            let children = children.into_iter().map(Deferred::Discard);
-            deferred.add(children.chain(reports.into_iter().map(Deferred::Undo)));
-        }
+        self.staged.remove(&id).into_iter().for_each(|staged| staged.undo(deferred));
         self.tasks.remove(id)
     }
 

@@ -39,6 +39,7 @@ pub(crate) struct JobParts {
     pub(super) scrap: Scrap,
     /// The jobs that are being [cut](super::suspend), and have not been stirred since they were last watched.
     still: BTreeSet<JobId>,
+    fixed: BTreeSet<JobId>,
 
     // These only sum up the parts' queues. `change_queue` and `cancel_job` keep them right.
     pub(super) rosters: Rosters,
@@ -231,6 +232,7 @@ impl JobParts {
             + self.members.len()
             + self.spilled.len()
             + self.still.len()
+            + self.fixed.len()
             + self.rosters.remembered()
             + self.scrap.bytes()
     }
@@ -359,6 +361,23 @@ impl JobParts {
 
     pub(super) fn is_still(&self, job: JobId) -> bool {
         self.still.contains(&job)
+    }
+
+    /// Whether the job has come to rest for a cut, so that the bank moves none of its tasks, whoever comes or goes.
+    pub(super) fn is_fixed(&self, job: JobId) -> bool {
+        self.fixed.contains(&job)
+    }
+
+    pub(super) fn is_any_fixed(&self) -> bool {
+        !self.fixed.is_empty()
+    }
+
+    pub(super) fn fix(&mut self, job: JobId) {
+        self.fixed.insert(job);
+    }
+
+    pub(super) fn unfix(&mut self, job: JobId) {
+        self.fixed.remove(&job);
     }
 
     /// Notes that a cut of the job which has begun would not be consistent. Every change to its part does so.

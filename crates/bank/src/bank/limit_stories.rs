@@ -358,7 +358,9 @@ fn stranger() -> Profile {
 fn a_job_is_dropped_unread_though_its_tasks_on_disk_are_moving_to_another_queue() {
     let (mut story, job) = large_frontier();
     story.apply(Command::Join(stranger()));
-    assert!(story.bank.queues.has_displaced() && story.bank.spilled_tasks() > 90_000);
+    assert!(
+        story.bank.queues.has_displaced(&story.bank.parts) && story.bank.spilled_tasks() > 90_000
+    );
     story.bank.handle_cancel(job);
     story.bank.apply(&[]);
     assert_eq!(story.bank.spilled_tasks(), 0);

@@ -46,6 +46,7 @@ impl Bank {
         let in_transit = || self.channels.in_transit(|_, _| 0).flat_map(|(_, it)| it.credit_held());
         let has_some = |tasks: ReadyQueue| tasks.of(&self.parts, job).is_some();
         self.identities.live.values().any(|identity| identity.tasks.sizes().of(job) > 0)
+            || self.identities.stranded.workers(job).next().is_some()
             || self.queues.waiting().chain(self.queues.set_aside.pausing()).any(has_some)
             || self.has_deferred_work()
             || self.channels.bytes() > QUICK_BYTES

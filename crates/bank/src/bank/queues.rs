@@ -340,8 +340,9 @@ impl Queues {
         self.sticky.wait_for(worker)
     }
 
-    pub fn has_displaced(&self) -> bool {
-        !self.displaced.is_empty()
+    /// Whether some can move now.
+    pub(super) fn has_displaced(&self, parts: &JobParts) -> bool {
+        ReadyQueue::next_to_empty(&self.displaced, parts).is_some()
     }
 
     pub(super) fn is_displaced(&self, queue: ReadyQueue) -> bool {
@@ -353,11 +354,16 @@ impl Queues {
         parts: &mut JobParts,
         budget: &mut Budget,
     ) -> Option<Task> {
-        while self.displaced.pop_if(|tasks| tasks.is_empty(parts)).is_some() {}
+        while let Some(at) = ReadyQueue::next_to_empty(&self.displaced, parts) {
+            if !self.displaced[at].is_empty(parts) {
+                return self.displaced[at].pop_to_move(parts, budget);
+            }
+            self.displaced.remove(at);
+        }
         if self.displaced.is_empty() {
             self.written_off.clear();
         }
-        self.displaced.last()?.pop_to_move(parts, budget)
+        None
     }
 
     pub fn spill_above(&self) -> Option<usize> {

@@ -194,7 +194,12 @@ impl ReadyQueue {
     }
 
     pub(super) fn next_to_move(self, parts: &JobParts) -> Option<JobId> {
-        self.roster(parts)?.jobs.last().copied()
+        self.roster(parts)?.jobs.iter().rev().copied().find(|&job| !parts.is_fixed(job))
+    }
+
+    /// The position of the last of some queues that are to be emptied, but for those that must wait for a cut.
+    pub(super) fn next_to_empty(queues: &[ReadyQueue], parts: &JobParts) -> Option<usize> {
+        queues.iter().rposition(|it| it.is_empty(parts) || it.next_to_move(parts).is_some())
     }
 
     /// Takes a task with this label, unless an earlier run of it may have left something behind.

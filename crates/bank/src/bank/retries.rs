@@ -61,7 +61,7 @@ pub(crate) enum Replacement {
 }
 
 /// What was lost with a run that failed.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Cost {
     Run,
     Process,

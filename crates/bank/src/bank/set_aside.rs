@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::job_part::JobParts;
 use super::ready_queue::ReadyQueue;
 use super::task::Task;
+use super::windows::Windows;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct SetAside {
@@ -75,10 +76,11 @@ impl SetAside {
     pub(super) fn take_awaiting(
         &mut self,
         parts: &mut JobParts,
+        windows: &Windows,
         can_run: impl Fn(&Task) -> bool,
     ) -> Option<Task> {
         self.awaiting.values_mut().find_map(|tasks| {
-            let task = tasks.pop_next(parts)?;
+            let task = tasks.pop_ready(parts, windows)?;
             if can_run(&task) {
                 return Some(task);
             }

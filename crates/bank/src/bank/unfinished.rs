@@ -66,7 +66,9 @@ pub(super) fn of_job(bank: &Bank, job: JobId) -> u64 {
         return bank.jobs.is_awaited(job).into();
     }
     let part = bank.parts.get(job);
-    let held = bank.identities.live.values().map(|it| it.tasks.counts().of(job) as u64);
+    let held = bank.identities.live.values().map(|it| it.tasks.counts().of(job));
+    let stranded = bank.identities.stranded.counts().filter(|it| it.0 == job).map(|it| it.1);
+    let held = held.chain(stranded).map(|tasks| tasks as u64);
     let elsewhere = bank.unfinished.heard.0.values().filter_map(|it| it.get(&job).copied());
     let tasks: u64 = held.chain(elsewhere).chain(part.map(waiting_in)).sum();
     let graph = part.and_then(|part| part.graph.as_ref());
@@ -76,7 +78,7 @@ pub(super) fn of_job(bank: &Bank, job: JobId) -> u64 {
 /// What each home that can be told has yet to hear.
 pub(crate) fn changes(bank: &Bank) -> BTreeMap<BankId, Counts> {
     let told = &bank.unfinished.told.0;
-    let held = bank.identities.live.values().flat_map(|it| it.tasks.counts().iter());
+    let held = bank.identities.counts();
     let waiting = bank.parts.iter().map(|(job, part)| (job, waiting_in(part)));
     let gone = told.values().flat_map(|counts| counts.keys().map(|&job| (job, 0)));
     let mut here = BTreeMap::<JobId, u64>::new();

@@ -160,7 +160,9 @@ impl Bank {
 
     fn take_next_step(&mut self) -> Option<Stage> {
         match self.removals.departure.stage() {
-            Stage::Serving if self.identities.live.is_empty() => {
+            Stage::Serving
+                if self.identities.live.is_empty() && self.identities.stranded.is_empty() =>
+            {
                 self.tell_first_bank(RemovalMessage::Vacated);
                 Some(Stage::Vacated)
             }

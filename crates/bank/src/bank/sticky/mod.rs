@@ -188,8 +188,9 @@ pub(super) fn place(bank: &mut Bank, key: StickyKey, task: Task, was_sent: bool)
 
 /// Whether [`move_on`] has work. It waits while its job has no room in a channel, since what waits there is in memory.
 pub(super) fn can_move(bank: &Bank) -> bool {
-    let Some(tasks) = bank.queues.sticky.moving.last() else { return false };
-    let next = tasks.next_to_move(&bank.parts);
+    let moving = &bank.queues.sticky.moving;
+    let Some(at) = ReadyQueue::next_to_empty(moving, &bank.parts) else { return false };
+    let next = moving[at].next_to_move(&bank.parts);
     let is_open = |to| bank.directory.get(to).is_some_and(|route| route.open);
     !bank
         .channels
@@ -198,14 +199,17 @@ pub(super) fn can_move(bank: &Bank) -> bool {
 }
 
 pub(super) fn move_on(bank: &mut Bank, budget: &mut Budget) {
-    while !budget.is_spent() && can_move(bank) {
+    while !budget.is_spent()
+        && can_move(bank)
+        && let Some(at) = ReadyQueue::next_to_empty(&bank.queues.sticky.moving, &bank.parts)
+    {
         let moving = &mut bank.queues.sticky.moving;
-        match moving.last().and_then(|tasks| tasks.pop_to_move(&mut bank.parts, budget)) {
+        match moving[at].pop_to_move(&mut bank.parts, budget) {
             Some(task) => {
                 budget.spend(task.shares().count(), task.payload.len());
                 bank.keep(task);
             }
-            None if moving.pop_if(|tasks| tasks.is_empty(&bank.parts)).is_some() => {}
+            None if moving[at].is_empty(&bank.parts) => _ = moving.remove(at),
             None => return,
         }
     }

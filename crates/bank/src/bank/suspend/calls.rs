@@ -20,8 +20,8 @@ use crate::bank::jobs::Job;
 pub(super) const MOST_CALLS: usize = 32;
 /// After so many [flawed](Spoiled::Flawed) cuts, a call fails.
 const MOST_FLAWS: u32 = 5;
-/// A call fails if its job is still being stirred after this long, as by workers that die more often than a copy
-/// takes. Otherwise a backup could keep it paused for good.
+/// A call fails if its job is still being stirred after this long, as by a user who keeps changing
+/// it. Otherwise a backup could keep it paused for good.
 pub(super) const PATIENCE_MS: u64 = 300_000;
 /// The time since the last entry goes with its leader, so a lease is counted in steps of at most this.
 const TICK_MS: u64 = 1000;
@@ -226,10 +226,7 @@ impl Call {
                 self.flaws
             }
             Spoiled::Stirred => {
-                return self.fail(
-                    bank,
-                    "it has kept changing while it was copied, as when workers keep dying".into(),
-                );
+                return self.fail(bank, "it has kept changing while it was copied".into());
             }
             Spoiled::Flawed(_) if self.flaws + 1 < MOST_FLAWS => self.flaws + 1,
             Spoiled::Flawed(reason) | Spoiled::Hopeless(reason) => return self.fail(bank, reason),

@@ -7,6 +7,7 @@ use allback_protocol::JobId;
 use serde::{Deserialize, Serialize};
 
 use super::Spoiled;
+use super::reading::{held_by, holders};
 use crate::Bank;
 use crate::bank::identities::Identity;
 use crate::bank::task_report::TaskReport;
@@ -76,9 +77,8 @@ fn workers(bank: &Bank, job: JobId) -> impl Iterator<Item = &Identity> {
 
 /// A worker never gives a number to two tasks, and a task's flushes only become more. So no change can undo another.
 fn hash_held_tasks(bank: &Bank, job: JobId) -> u64 {
-    let tasks = workers(bank, job).flat_map(|identity| {
-        let own = identity.tasks.iter().filter(move |(_, task)| task.job() == job);
-        own.map(|(id, task)| (identity.profile.nonce, id, task.flushes()))
+    let tasks = holders(bank, job).into_iter().flat_map(|worker| {
+        held_by(bank, job, worker).map(move |(id, task)| (worker, id, task.flushes()))
     });
     let hash =
         |task| allback_protocol::goal::GoalKey::of(&allback_protocol::codec::encode(&task)).low;

@@ -10,6 +10,9 @@
 //! 4. A bank that has all markers and has not been stirred says so. If all do, nothing was on its way, and the cut is
 //!    **whole**. As a second witness, the credit in the parts must be all that the job has out.
 //!
+//! From the first step until the job goes on, it is **fixed**: the bank moves none of its tasks. So workers may die, leave and
+//! join, and none of that stirs it. What they held is [stranded](super::returned) meanwhile.
+//!
 //! A worker that is late to hear of the pause may still commit after that. It confirms nothing to its runs until the
 //! pause is over, and by then it has heard if the job has ended.
 //!
@@ -229,6 +232,7 @@ pub(super) fn tend(bank: &mut Bank) {
         calls::tend(bank);
         part::drop_overtaken(bank);
         for_each_part(bank, Part::tend);
+        bank.free_stranded();
         if bank.suspensions.own.is_empty() {
             return;
         }

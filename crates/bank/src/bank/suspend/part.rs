@@ -144,6 +144,7 @@ impl Part {
             Stage::Settling(_) if bank.parts.is_still(job) && self.comes_to_rest(bank) => {
                 (self.stage, self.witness) = (Stage::AtRest, Witness::of(bank, job));
                 self.grace_ends_ms = Some(now_ms);
+                bank.parts.fix(job);
                 self.tell_home(bank, Message::AtRest);
             }
             Stage::Settling(_) => {
@@ -181,7 +182,10 @@ impl Part {
 
     fn hear(&mut self, bank: &mut Bank, message: Message) {
         match (message, &self.stage) {
-            (Message::GoOn, _) => self.grace_ends_ms = None,
+            (Message::GoOn, _) => {
+                self.grace_ends_ms = None;
+                bank.parts.unfix(self.cut.job);
+            }
             (_, Stage::Spoiled(_) | Stage::Overtaken) => {}
             (Message::Copy, _) => self.stage = Stage::Copying(Cursor::Job),
             (Message::Marker, _) => self.markers += 1,
@@ -194,7 +198,7 @@ impl Part {
     fn comes_to_rest(&self, bank: &mut Bank) -> bool {
         let job = self.cut.job;
         let awaits_runs = self.pause(bank.clock.now_ms()) == Some(Pause::Draining)
-            && reading::workers_of(bank, job, None).next().is_some();
+            && !reading::holders(bank, job).is_empty();
         let agrees = Terms::now(self.terms.mode, &bank.directory).as_ref() == Some(&self.terms);
         // A cancellation could still take that back, and no marker would be behind its credit.
         let has_queued = bank.channels.queued().any(|(_, work)| work.jobs().any(|it| it == job));
@@ -273,6 +277,7 @@ impl Part {
 
     fn release(&mut self, bank: &mut Bank) {
         bank.parts.stir(self.cut.job);
+        bank.parts.unfix(self.cut.job);
         self.pages.drain(..).for_each(|page| bank.suspensions.files.remove(page));
         bank.deferred.give_back(std::mem::take(&mut self.tables).into_values());
     }

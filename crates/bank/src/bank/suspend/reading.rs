@@ -2,7 +2,8 @@
 //!
 //! Every type that is read is taken apart without `..`, so that a new field cannot be left out by mistake.
 
-use std::ops::Bound::{self, Excluded, Included, Unbounded};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{self, Excluded, Unbounded};
 
 use allback_protocol::limits::PAGE_BYTES;
 use allback_protocol::suspension::records::{self, Page};
@@ -13,10 +14,10 @@ use serde::{Deserialize, Serialize};
 use super::credit::Witness;
 use crate::Bank;
 use crate::bank::deferred::Budget;
-use crate::bank::identities::Identity;
 use crate::bank::job_part::JobPart;
 use crate::bank::ready_queue::ReadyQueue;
 use crate::bank::scopes::{Scope, Stored};
+use crate::bank::task::Task;
 use crate::bank::task_queue::Spot;
 use crate::bank::task_report::Ending;
 
@@ -53,19 +54,27 @@ pub(super) fn is_readable(bank: &Bank, job: JobId) -> bool {
             && graph.as_ref().is_none_or(|graph| graph.at_rest().is_some())
     };
     bank.parts.get(job).is_none_or(is_in_place)
+        && bank.identities.stranded.workers(job).next().is_none()
         && !bank.cancelled.contains(&job)
         && !bank.shared.has_unrouted_of(job)
         && !bank.deferred.has_any_of(job)
 }
 
-/// The workers that hold tasks of the job, `from` that one on.
-pub(super) fn workers_of(
+/// The workers that hold tasks of the job, or have held some that are stranded.
+pub(super) fn holders(bank: &Bank, job: JobId) -> BTreeSet<WorkerId> {
+    let live = bank.identities.live.iter().filter(|(_, it)| it.tasks.sizes().of(job) > 0);
+    live.map(|(&worker, _)| worker).chain(bank.identities.stranded.workers(job)).collect()
+}
+
+/// Those tasks of one of them, in no order.
+pub(super) fn held_by(
     bank: &Bank,
     job: JobId,
-    from: Option<WorkerId>,
-) -> impl Iterator<Item = (&WorkerId, &Identity)> {
-    let all = bank.identities.live.range((from.map_or(Unbounded, Included), Unbounded));
-    all.filter(move |(_, identity)| identity.tasks.sizes().of(job) > 0)
+    worker: WorkerId,
+) -> impl Iterator<Item = (TaskId, &Task)> {
+    let live = bank.identities.live.get(&worker).into_iter().flat_map(|it| it.tasks.iter());
+    let live = live.filter(move |(_, task)| task.job() == job).map(|(&id, task)| (id, task));
+    live.chain(bank.identities.stranded.of(job, worker))
 }
 
 /// The keys after `last`, or all.
@@ -207,12 +216,11 @@ fn held(
     job: JobId,
     last: Option<(WorkerId, TaskId)>,
 ) -> impl Iterator<Item = ((WorkerId, TaskId), records::Task)> {
-    workers_of(bank, job, last.map(|(worker, _)| worker)).flat_map(move |(&worker, identity)| {
-        let rest = identity.tasks.ids().into_iter().filter(move |&id| Some((worker, id)) > last);
-        rest.filter_map(move |id| {
-            let task = identity.tasks.get(&id).filter(|task| task.job() == job)?;
-            Some(((worker, id), task.record(task.scope())))
-        })
+    let workers = holders(bank, job).into_iter();
+    workers.filter(move |&it| last.is_none_or(|(last, _)| it >= last)).flat_map(move |worker| {
+        let rest = held_by(bank, job, worker).filter(|&(id, _)| Some((worker, id)) > last);
+        let record = move |(id, task): (_, &Task)| ((worker, id), task.record(task.scope()));
+        BTreeMap::from_iter(rest).into_iter().map(record)
     })
 }
 
