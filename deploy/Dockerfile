@@ -9,6 +9,8 @@ COPY . .
 RUN cargo build --locked --release --bin allback --example subsets
 
 FROM debian:bookworm-slim
+# Backups to S3 need root certificates, on the client and on every worker.
+RUN apt-get update && apt-get install --yes --no-install-recommends ca-certificates && rm -rf /var/lib/apt/lists/*
 COPY --from=build /source/target/release/allback /usr/local/bin/allback
 COPY --from=build /source/target/release/examples/subsets /usr/local/bin/allback-worker
 RUN useradd --uid 7400 allback && install --directory --owner allback /var/lib/allback

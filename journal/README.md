@@ -72,6 +72,7 @@ All the decisions follow by subject.
 
 ## Tasks and tables
 
+- [Backups that are repeated for hours](repeated-backups.md): a cut that deaths do not stir, a place that stays small, and what they cost.
 - [A place for a suspended job](places.md): errands in place of tasks, objects that never change, and two writers without a lock.
 - [A table's id](table-ids.md): unique in all clusters, and the same after a resume.
 - [Building a job from its copy](resuming.md): a load holds shares, and why its tasks wait all the same.

@@ -16,7 +16,7 @@ The options below were reasoned about. Only the chosen ones were built.
 A bank's part is of the moment at which it says that it is at rest. What another bank sent before its own such moment arrives before that bank's markers: either earlier, and is in the part, or
 later, and **stirs** it. What a bank sends after its moment has stirred that bank, unless it has reported already. By then it has had everyone's markers, so all their moments are past.
 
-So nothing rests on the pause. A task that starts in spite of it, a pause between two tries that ends, or a worker that dies only costs another cut. That spared us a rule for each of the ways
+So nothing rests on the pause. A task that starts in spite of it, or a commit that comes late, only costs another cut. That spared us a rule for each of the ways
 in which a task leaves a queue. A stir is hard to forget, since every change to [a job's part](bank-parts.md) goes through one function.
 
 Credit and [marks](marks.md) stay as witnesses. The home adds up the credit in just the places that were copied, so a place that a later change adds makes `suspend` fail, and loses nothing.
@@ -52,8 +52,7 @@ A stop, a hand-over and a write-off drop every cut, and the client begins anew. 
 | the same later, with 6.8 million | 4.6 s | 10.1 s | 672 MiB | 65 ms |
 | `bench cube`, 1.1 million waiting tasks and their seen keys, three banks | 0.31 s | 1.9 s | 171 MiB | 61; 61 ms |
 
-A bank has about 200 workers. If each lasts two hours, one dies every 36 s. More banks copy sooner but have more deaths, so a cut meets about one for each 36 million tasks, however many banks
-there are. Far beyond that, no cut would succeed, and `suspend` gives up after five minutes. The remedy would be that a bank which was not stirred keeps its pages for the next cut.
+At first each death of a worker cost a cut. [That is no longer so](repeated-backups.md#deaths).
 
 ## What the simulator shows
 

@@ -42,7 +42,7 @@ To check each path first would leave a moment in which a client could swap in a 
 ## What dead tries leave
 
 A try that was killed and one that is slow look alike. To reuse its objects would need the same packing, which depends on the workers. To remove them at each start would fail a writer that is only slow.
-So they are removed only once a try has failed at the place, and [a seal](../crates/place/src/draft.rs) keeps that from damaging a copy that is about to be whole.
+So at first they were removed only once a try had failed at the place. Now [whoever has the job's cut removes them](repeated-backups.md#two-writers-and-a-reader), and [a seal](../crates/place/src/draft.rs) keeps that from damaging a copy that is about to be whole.
 
 ## Figures
 

@@ -33,7 +33,6 @@ Each that is **shown** failed in ten runs of ten, and passed without its trigger
 | A write-off fails deep jobs that lost nothing, and drops clean-ups without an event. | [limit](../docs/removing.md#writing-off-a-bank) | |
 | A power loss damages the end of most logs, and rolls a bank back. | untried | It is [listed](../known/README.md#without-a-test). |
 | Swap gives wrong bytes. | untried | It is [trusted](unlocked-mappings.md), as memory is. |
-| Workers' deaths keep a huge job's [cut](cuts.md) from ending. | untried | It needs far more than 36 million tasks. |
 | [`bench positions` collapses](goals.md) once banks have lost their workers. | untried | It was seen on 40 banks. |
 | [Children of runs that never count](window.md#children-of-runs-that-never-count) fail a job. | untried | It needs 1 GiB of partly sent scopes. |
 | An `Away` task [waits behind the only other worker's task](bugs/away-tasks-fed-back-to-their-parent.md). | untried | This and the next three need a new Rust program. |

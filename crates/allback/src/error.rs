@@ -180,9 +180,10 @@ impl From<MoveError> for Error {
         match error {
             MoveError::Place(error) => error.into(),
             MoveError::Table(error) => error.into(),
-            MoveError::HasCleanup(_) | MoveError::TooManyTables | MoveError::OutOfReach => {
-                Error::NotSuspended(error.to_string())
-            }
+            MoveError::HasCleanup(_)
+            | MoveError::TooManyTables
+            | MoveError::OutOfReach
+            | MoveError::NoCopy(_) => Error::NotSuspended(error.to_string()),
         }
     }
 }

@@ -12,25 +12,25 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
 use object_store::signer::{Method, Signer, Url};
 use object_store::{
-    ClientConfigKey, ClientOptions, Error, ObjectStore, ObjectStoreExt, PutPayload,
+    Certificate, ClientConfigKey, ClientOptions, Error, ObjectStore, ObjectStoreExt, PutPayload,
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
+use crate::line::Line;
 use crate::location::{Address, key};
 use crate::names::Name;
 use crate::signed::SignedRequests;
 use crate::{OBJECT_BYTES, PlaceError};
 
-/// The library's 30 s are too few for several whole objects at once on a slow line.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
-/// How long the first try of a request has: this, and a second for so many bytes. Each further try has three times more.
+/// How much of the [line's time](crate::line) the first try of a request has: this, and a second for so many bytes. Each
+/// further try has three times more.
 const PATIENCE: (Duration, u64) = (Duration::from_secs(10), 512 << 10);
 const TRIES: u32 = 3;
 const PAUSE: Duration = Duration::from_millis(200);
 /// A server's clock may be ahead by this much, and still takes requests.
 const CLOCK_SKEW: Duration = Duration::from_secs(15 * 60);
-/// Rules for expiry count in days, so an object this young is not worth a second upload.
-const AS_GOOD_AS_NEW: Duration = Duration::from_secs(3600);
+
+static LINE: Line = Line::new();
 
 #[derive(Clone)]
 pub(crate) struct Bucket {
@@ -43,8 +43,15 @@ pub(crate) struct Bucket {
 impl Bucket {
     /// It may block, to read certificates.
     pub fn open(address: &Address, signed: Option<SignedRequests>) -> Result<Bucket, PlaceError> {
-        let Address::S3 { bucket, prefix, settings } = address else { panic!("it is a folder") };
-        let mut builder = builder(settings)?.with_bucket_name(bucket);
+        let Address::S3 { bucket, prefix, settings, authorities } = address else {
+            panic!("it is a folder")
+        };
+        let mut options = ClientOptions::new().with_no_system_certificates(!authorities.is_empty());
+        for der in authorities {
+            let root = Certificate::from_der(der).map_err(|it| PlaceError::failed(address, it))?;
+            options = options.with_root_certificate(root);
+        }
+        let mut builder = builder(settings, options)?.with_bucket_name(bucket);
         if let Some(signed) = signed {
             builder = builder.with_skip_signature(true).with_http_connector(signed);
         }
@@ -84,12 +91,12 @@ impl Bucket {
         self.request(len, || self.s3.put(&path, bytes.clone())).await.map(drop)
     }
 
-    /// Says whether the file is new enough for any purge by age to spare it.
-    pub async fn freshen(&self, name: Name) -> io::Result<bool> {
+    /// Says whether the file is younger than `most_age`. Only another upload would make it so.
+    pub async fn freshen(&self, name: Name, most_age: Duration) -> io::Result<bool> {
         let path = self.path(name);
         let written = self.request(0, || self.s3.head(&path)).await?.last_modified.timestamp();
         let age = (UNIX_EPOCH + Duration::from_secs(written.max(0) as u64)).elapsed();
-        Ok(age.unwrap_or_default() < AS_GOOD_AS_NEW)
+        Ok(age.unwrap_or_default() < most_age)
     }
 
     /// Gives nothing for a file that is over `max_len`.
@@ -135,17 +142,17 @@ impl Bucket {
         let mut tries = 0;
         loop {
             let began = Instant::now();
-            let error = match timeout(patience, request()).await {
-                Ok(Ok(outcome)) => {
-                    self.slowest_ms.fetch_max(began.elapsed().as_millis() as u64, Relaxed);
+            let error = match LINE.carry(bytes, patience, request()).await {
+                Some((Ok(outcome), took)) => {
+                    self.slowest_ms.fetch_max(took.as_millis() as u64, Relaxed);
                     return Ok(outcome);
                 }
-                Ok(Err(error @ Error::NotFound { .. })) => {
+                Some((Err(error @ Error::NotFound { .. }), _)) => {
                     return Err(io::Error::new(ErrorKind::NotFound, error));
                 }
-                Ok(Err(error @ Error::Generic { .. })) => io::Error::other(error),
-                Ok(Err(refusal)) => return Err(io::Error::other(refusal)),
-                Err(_) => crate::error::silence(patience),
+                Some((Err(error @ Error::Generic { .. }), _)) => io::Error::other(error),
+                Some((Err(refusal), _)) => return Err(io::Error::other(refusal)),
+                None => crate::error::silence(began.elapsed()),
             };
             tries += 1;
             if tries == TRIES {
@@ -157,12 +164,16 @@ impl Bucket {
     }
 }
 
-fn builder(settings: &BTreeMap<String, String>) -> Result<AmazonS3Builder, PlaceError> {
+fn builder(
+    settings: &BTreeMap<String, String>,
+    options: ClientOptions,
+) -> Result<AmazonS3Builder, PlaceError> {
     use AmazonS3ConfigKey::{Client, DisableBulkDelete, Endpoint, S3Endpoint};
     // The library's HTTP client panics if the process has none. One that the program has chosen stays.
     #[allow(deprecated, reason = "it lacks only post-quantum algorithms")]
     let _ = rustls::crypto::ring::default_provider().install_default();
-    let options = ClientOptions::new().with_timeout(REQUEST_TIMEOUT);
+    // Its 30 s are too few for several whole objects at once on a slow line. Each call has a limit of our own.
+    let options = options.with_timeout_disabled();
     // Not every server that speaks S3 has the request for removing many objects.
     let mut builder =
         AmazonS3Builder::new().with_client_options(options).with_config(DisableBulkDelete, "true");
@@ -189,7 +200,7 @@ pub(crate) fn settings_for_workers(
     settings: &BTreeMap<String, String>,
 ) -> Option<BTreeMap<String, String>> {
     use AmazonS3ConfigKey as Key;
-    let endpoint = builder(settings).ok()?.get_config_value(&Key::S3Endpoint);
+    let endpoint = builder(settings, ClientOptions::new()).ok()?.get_config_value(&Key::S3Endpoint);
     let mut public = BTreeMap::from_iter(endpoint.map(|it| ("AWS_ENDPOINT_URL".into(), it)));
     for (name, value) in settings {
         match key(name)? {

@@ -13,10 +13,12 @@ use bytes::{BufMut, Bytes, BytesMut};
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 
 use crate::manifest::{FORMAT, Manifest};
-use crate::names::{CLAIMS, MANIFESTS, Name, SEALS};
+use crate::names::{CLAIMS, HOLDS, MANIFESTS, Name, SEALS};
 use crate::{Edition, Index, OBJECT_BYTES, Object, PlaceError, Saved, Storage};
 
 const REMOVALS_AT_ONCE: usize = 16;
+/// Nobody can tell a dead reader from a slow one either. Only so many copies stay for them, the latest ones.
+const MOST_HOLDS: usize = 3;
 
 /// A copy that is being written. Until it is [sealed](Draft::seal), no reader sees it.
 pub struct Draft {
@@ -107,7 +109,7 @@ impl Draft {
         self.storage.put(self.edition().seal(), Vec::new()).await?;
         self.storage.find_claim(self.edition()).await?;
         self.stage = Stage::Sealing;
-        self.manifest.write(&self.storage).await?;
+        self.manifest.write(&self.storage, self.edition().manifest()).await?;
         self.stage = Stage::Sealed;
         Ok(self.manifest.bytes())
     }
@@ -127,16 +129,18 @@ impl Draft {
     pub async fn clear_unfinished(storage: &Storage, origin: &[u8]) -> Result<bool, PlaceError> {
         let job = Edition::job_of(origin);
         latest_number(storage, job).await?;
-        let mut files = bulk(storage).await?;
-        let claims = storage.editions_in(CLAIMS).await?;
-        remove(storage, claims.iter().filter(|it| it.job == job).map(|it| it.claim())).await?;
-        let (sealed, mut kept) = (storage.editions_in(SEALS).await?, HashSet::new());
-        for edition in storage.editions_in(MANIFESTS).await? {
-            kept.extend(Manifest::read(storage, edition).await?.objects().map(Object::path));
+        clear(storage, |it| it.job == job).await
+    }
+
+    /// The same for the tries that began before this one, so that a row of killed ones does not fill the place. This is for
+    /// whoever has the job's one cut, since those have then lost theirs.
+    pub async fn clear_earlier(&self) -> Result<(), PlaceError> {
+        let own = self.edition();
+        let is_earlier = |it: Edition| it.job == own.job && it < own;
+        if self.storage.editions_in(CLAIMS).await?.into_iter().any(is_earlier) {
+            clear(&self.storage, is_earlier).await?;
         }
-        files.retain(|(it, name)| it.job == job && !sealed.contains(it) && !kept.contains(name));
-        let is_any = !files.is_empty();
-        remove(storage, files.into_iter().map(|(_, name)| name)).await.map(|()| is_any)
+        Ok(())
     }
 
     async fn remove_stale(self) -> Result<(), PlaceError> {
@@ -147,7 +151,8 @@ impl Draft {
         }
         let editions = BTreeSet::from_iter(editions);
         remove(storage, editions.range(..own).map(|it| it.manifest())).await?;
-        let kept = HashSet::<_>::from_iter(self.manifest.objects().map(Object::path));
+        let mut kept = held_objects(storage).await?;
+        kept.extend(self.manifest.objects().map(Object::path));
         let mut files = bulk(storage).await?;
         files.retain(|(it, name)| it.job == own.job && *it <= own && !kept.contains(name));
         remove(storage, files.into_iter().map(|(_, name)| name)).await?;
@@ -168,6 +173,36 @@ impl Draft {
         }
         Ok(objects)
     }
+}
+
+/// Removes what is no part of a copy, and never will be, of the editions that are `given_up`. Says whether that was anything.
+async fn clear(storage: &Storage, given_up: impl Fn(Edition) -> bool) -> Result<bool, PlaceError> {
+    let mut files = bulk(storage).await?;
+    let claims = storage.editions_in(CLAIMS).await?;
+    remove(storage, claims.into_iter().filter(|&it| given_up(it)).map(Edition::claim)).await?;
+    let (sealed, mut kept) = (storage.editions_in(SEALS).await?, held_objects(storage).await?);
+    for edition in storage.editions_in(MANIFESTS).await? {
+        kept.extend(Manifest::read(storage, edition).await?.objects().map(Object::path));
+    }
+    files.retain(|(it, name)| given_up(*it) && !sealed.contains(it) && !kept.contains(name));
+    let is_any = !files.is_empty();
+    remove(storage, files.into_iter().map(|(_, name)| name)).await.map(|()| is_any)
+}
+
+/// Those of the copies that readers [hold](Saved::hold). It ends the holds that are too many.
+async fn held_objects(storage: &Storage) -> Result<HashSet<Name>, PlaceError> {
+    let (mut editions, mut held) = (storage.editions_in(HOLDS).await?, HashSet::new());
+    editions.sort();
+    let surplus = editions.len().saturating_sub(MOST_HOLDS);
+    remove(storage, editions.drain(..surplus).map(Edition::hold)).await?;
+    for edition in editions {
+        match Manifest::read_from(storage, edition.hold(), edition).await {
+            // Its reader has finished meanwhile, or else starts over.
+            Err(PlaceError::Damaged { .. }) => {}
+            manifest => held.extend(manifest?.objects().map(Object::path)),
+        }
+    }
+    Ok(held)
 }
 
 /// All objects, and the files that are half written, each with its edition.

@@ -1,5 +1,6 @@
 //! What can go wrong at a place.
 
+use std::error::Error;
 use std::fmt::Display;
 use std::io;
 use std::time::Duration;
@@ -43,15 +44,28 @@ pub enum PlaceError {
 }
 
 impl PlaceError {
-    /// Keeps only the code of an S3 server's answer. The rest may repeat the request, with its session token.
-    pub(crate) fn failed(path: impl Display, cause: impl Display) -> PlaceError {
-        let mut cause = cause.to_string();
-        if let Some(start) = cause.find("<?xml").or(cause.find("<Error")) {
-            let answer = cause.split_off(start);
-            cause.extend(answer.split_once("<Code>").and_then(|(_, rest)| rest.split('<').next()));
+    /// Has the whole chain of causes, since often only the last says what is wrong.
+    pub(crate) fn failed(path: impl Display, error: impl Error) -> PlaceError {
+        let mut cause = without_secrets(&error);
+        for deeper in std::iter::successors(error.source(), |&it| it.source()).map(without_secrets)
+        {
+            // Some errors show their cause themselves.
+            if !cause.contains(&deeper) {
+                cause = format!("{cause}: {deeper}");
+            }
         }
         PlaceError::Failed { path: path.to_string(), cause }
     }
+}
+
+/// Keeps only the code of an S3 server's answer. The rest may repeat the request, with its session token.
+fn without_secrets(error: &dyn Error) -> String {
+    let mut text = error.to_string();
+    if let Some(start) = text.find("<?xml").or(text.find("<Error")) {
+        let answer = text.split_off(start);
+        text.extend(answer.split_once("<Code>").and_then(|(_, rest)| rest.split('<').next()));
+    }
+    text
 }
 
 pub(crate) fn silence(patience: Duration) -> io::Error {
@@ -62,6 +76,6 @@ pub(crate) fn silence(patience: Duration) -> io::Error {
 fn an_answer_that_repeats_the_request_is_cut_down_to_its_code() {
     let answer = "403 Forbidden: <?xml version=\"1.0\"?>\n<Error><Code>SignatureDoesNotMatch</Code>\
                   <CanonicalRequest>x-amz-security-token:hush</CanonicalRequest></Error>";
-    let text = PlaceError::failed("s3://b", answer).to_string();
+    let text = PlaceError::failed("s3://b", io::Error::other(answer)).to_string();
     assert_eq!(text, "cannot use s3://b: 403 Forbidden: SignatureDoesNotMatch");
 }

@@ -98,7 +98,7 @@ impl Folder {
     }
 
     /// Gives a file the present time, and says whether it could. Another user may own it.
-    pub async fn freshen(&self, name: Name) -> io::Result<bool> {
+    pub async fn freshen(&self, name: Name, _: std::time::Duration) -> io::Result<bool> {
         self.run(move |it| {
             let folder = it.subfolder(name.folder, false)?;
             let file =
@@ -146,9 +146,10 @@ impl Folder {
                 let entry = entry?;
                 if let Some(name) =
                     entry.file_name().to_str().ok().filter(|it| parse(it, 0).is_some())
-                    && let Some(file) = if_there(stat(name))?
                 {
-                    found.extend(parse(name, file.st_size as u64));
+                    // One that has gone since stays in, or a list could have neither a manifest nor the one that replaces it.
+                    let len = if_there(stat(name))?.map_or(0, |file| file.st_size as u64);
+                    found.extend(parse(name, len));
                 }
             }
             Ok(found)

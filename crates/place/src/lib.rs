@@ -7,6 +7,7 @@
 //!  objects/EDITION-HASH    records, the index of tables, or table bytes, named by their BLAKE3 hash
 //!  seals/EDITION           there from just before the manifest is written
 //!  manifests/EDITION       written once every object that it lists is durable
+//!  holds/EDITION           the same bytes, while a reader asks that those objects stay
 //! ```
 //!
 //! The latest manifest is the copy. It may list objects of earlier editions. A [`Draft`] writes one, and a
@@ -17,6 +18,7 @@ mod draft;
 mod error;
 mod folder;
 mod index;
+mod line;
 mod location;
 mod manifest;
 mod names;

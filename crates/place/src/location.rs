@@ -5,14 +5,18 @@ use std::ffi::{OsStr, OsString};
 use std::fmt;
 
 use object_store::aws::AmazonS3ConfigKey;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 
 use crate::PlaceError;
 
+const CA_BUNDLE: &str = "AWS_CA_BUNDLE";
+
 /// A folder, or an address like `s3://bucket/prefix`. Any string or path converts to one.
 ///
-/// For S3 it takes the usual variables, such as `AWS_ACCESS_KEY_ID`, `AWS_SECRET_ACCESS_KEY`, `AWS_REGION` and
-/// `AWS_ENDPOINT_URL`. Without keys it uses the role of the machine or pod.
+/// For S3 it takes the usual variables, such as `AWS_ACCESS_KEY_ID`, `AWS_SECRET_ACCESS_KEY`, `AWS_REGION`,
+/// `AWS_ENDPOINT_URL` and `AWS_CA_BUNDLE`. Without keys it uses the role of the machine or pod.
 #[derive(Clone)]
 pub struct Location {
     text: OsString,
@@ -25,7 +29,13 @@ type Settings = BTreeMap<String, String>;
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Address {
     Folder(OsString),
-    S3 { bucket: String, prefix: String, settings: Settings },
+    S3 {
+        bucket: String,
+        prefix: String,
+        settings: Settings,
+        /// The certificates to trust instead of the system's, in DER. Workers may lack the file that they came from.
+        authorities: Vec<Vec<u8>>,
+    },
 }
 
 impl<T: AsRef<OsStr>> From<T> for Location {
@@ -60,13 +70,23 @@ impl Location {
         }
         let prefix = object_store::path::Path::parse(prefix).map_err(|_| bad())?.into();
         let mut settings = self.settings.unwrap_or_else(variables);
-        settings.retain(|name, value| key(name).is_some() && !value.is_empty());
+        settings.retain(|_, value| !value.is_empty());
+        let authorities = settings.get(CA_BUNDLE).map_or(Ok(Vec::new()), |it| read_bundle(it))?;
+        settings.retain(|name, _| key(name).is_some());
         // A key that is read from a file often ends in a line break, which no HTTP header can have.
         if let Some((name, _)) = settings.iter().find(|(_, value)| value.ends_with(['\r', '\n'])) {
             return Err(PlaceError::BadAddress(format!("{name} ends in a line break")));
         }
-        Ok(Address::S3 { bucket: bucket.into(), prefix, settings })
+        Ok(Address::S3 { bucket: bucket.into(), prefix, settings, authorities })
     }
+}
+
+/// The certificates in a PEM file, and nothing else that it has: that may be a private key.
+fn read_bundle(path: &str) -> Result<Vec<Vec<u8>>, PlaceError> {
+    let bad = |why: &dyn fmt::Display| PlaceError::BadAddress(format!("{CA_BUNDLE}={path}: {why}"));
+    let all: Result<Vec<_>, _> = CertificateDer::pem_file_iter(path).and_then(Iterator::collect);
+    let all = Vec::from_iter(all.map_err(|it| bad(&it))?.iter().map(|it| it.to_vec()));
+    if all.is_empty() { Err(bad(&"it has no certificate in PEM format")) } else { Ok(all) }
 }
 
 /// Refuses what was meant to be somewhere else. A job's only copy would else land in the working folder of a machine

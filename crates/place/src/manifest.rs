@@ -6,6 +6,7 @@ use std::collections::{HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::names::Name;
 use crate::{Edition, Object, PlaceError, Storage};
 
 pub(crate) const FORMAT: u32 = 3;
@@ -33,7 +34,14 @@ struct Versioned {
 
 impl Manifest {
     pub async fn read(storage: &Storage, edition: Edition) -> Result<Manifest, PlaceError> {
-        let path = edition.manifest();
+        Manifest::read_from(storage, edition.manifest(), edition).await
+    }
+
+    pub async fn read_from(
+        storage: &Storage,
+        path: Name,
+        edition: Edition,
+    ) -> Result<Manifest, PlaceError> {
         let bytes = storage.get(path.clone(), u64::MAX).await?;
         let (json, end) = bytes.split_at(bytes.len().saturating_sub(TRAILER_BYTES));
         if end != trailer(json) {
@@ -51,10 +59,10 @@ impl Manifest {
         Ok(manifest)
     }
 
-    pub async fn write(&self, storage: &Storage) -> Result<(), PlaceError> {
+    pub async fn write(&self, storage: &Storage, to: Name) -> Result<(), PlaceError> {
         let mut bytes = serde_json::to_vec_pretty(self).expect("it has only lists and structs");
         bytes.extend(trailer(&bytes));
-        storage.put(self.edition.manifest(), vec![bytes.into()]).await
+        storage.put(to, vec![bytes.into()]).await
     }
 
     pub fn objects(&self) -> impl Iterator<Item = &Object> {

@@ -5,10 +5,11 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 pub(crate) const CLAIMS: &str = "claims";
+pub(crate) const HOLDS: &str = "holds";
 pub(crate) const MANIFESTS: &str = "manifests";
 pub(crate) const OBJECTS: &str = "objects";
 pub(crate) const SEALS: &str = "seals";
-pub(crate) const SUBFOLDERS: [&str; 4] = [CLAIMS, MANIFESTS, OBJECTS, SEALS];
+pub(crate) const SUBFOLDERS: [&str; 5] = [CLAIMS, HOLDS, MANIFESTS, OBJECTS, SEALS];
 
 /// Where a file is in its place.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -56,6 +57,10 @@ impl Edition {
 
     pub(crate) fn seal(self) -> Name {
         Name { folder: SEALS, file: self.into() }
+    }
+
+    pub(crate) fn hold(self) -> Name {
+        Name { folder: HOLDS, file: self.into() }
     }
 
     pub(crate) fn manifest(self) -> Name {

@@ -73,6 +73,16 @@ impl Saved {
         Ok(self.storage.editions_in(MANIFESTS).await?.iter().any(|&it| it > self.manifest.edition))
     }
 
+    /// Asks later writers to leave this copy's objects, for a reader that is slower than they are. It may come too late.
+    pub async fn hold(&self) -> Result<(), PlaceError> {
+        self.manifest.write(&self.storage, self.manifest.edition.hold()).await
+    }
+
+    /// Ends that. The objects go with the next copy.
+    pub async fn release(&self) -> Result<(), PlaceError> {
+        self.storage.remove(self.manifest.edition.hold()).await
+    }
+
     /// Reads all the records, only to find any damage before the first is used.
     pub async fn check_records(&self) -> Result<(), PlaceError> {
         let check = async |object| self.storage.read(object).await.map(drop);

@@ -7,7 +7,7 @@ use std::{fmt, io};
 use bytes::Bytes;
 use object_store::signer::Method;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::bucket::{Bucket, settings_for_workers};
 use crate::error::silence;
@@ -19,9 +19,9 @@ use crate::{Edition, Location, Object, PlaceError};
 
 /// A worker that has not reached a place in this time leaves it to others. Its machine may have only seconds left.
 const REACH_PATIENCE: Duration = Duration::from_secs(3);
-/// How long it then has for each file.
-const GUEST_PATIENCE: Duration = Duration::from_secs(30);
-/// How long a client has for each file of a folder. A job may be paused meanwhile.
+/// While a file takes its time, it knocks this often, and gives up once that has had no answer for so long.
+const GUEST_KNOCKS: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(20));
+/// How long anyone has for each file of a folder. A job may be paused meanwhile.
 const FOLDER_PATIENCE: Duration = Duration::from_secs(120);
 /// The same for all tries of a request to S3.
 const BUCKET_PATIENCE: Duration = Duration::from_secs(600);
@@ -31,7 +31,7 @@ const BUCKET_PATIENCE: Duration = Duration::from_secs(600);
 pub struct Storage {
     address: Arc<Address>,
     files: Files,
-    patience: Duration,
+    is_guest: bool,
 }
 
 #[derive(Clone)]
@@ -43,7 +43,7 @@ enum Files {
 /// Makes a call that both sorts of [`Files`] have, within the storage's patience.
 macro_rules! call {
     ($storage:ident.$method:ident($($argument:expr),*)) => {
-        within($storage.patience, async {
+        $storage.await_answer(async {
             match &$storage.files {
                 Files::Folder(folder) => folder.$method($($argument),*).await,
                 Files::Bucket(bucket) => bucket.$method($($argument),*).await,
@@ -103,9 +103,16 @@ impl Storage {
             }
             _ => Storage::in_bucket(address, Some(signed)).await?,
         };
-        let storage = Storage { patience: REACH_PATIENCE, ..storage };
-        call!(storage.knock()).await.map_err(|it| PlaceError::failed(&storage, it))?;
-        Ok(Storage { patience: GUEST_PATIENCE, ..storage })
+        storage.knock(REACH_PATIENCE).await.map_err(|it| PlaceError::failed(&storage, it))?;
+        Ok(Storage { is_guest: true, ..storage })
+    }
+
+    /// The longest that a call takes for one file.
+    pub fn patience(&self) -> Duration {
+        match self.files {
+            Files::Folder(_) => FOLDER_PATIENCE,
+            Files::Bucket(_) => BUCKET_PATIENCE,
+        }
     }
 
     /// Makes a pass that `lasts` so long, unless the place's settings need its keys for each request.
@@ -139,7 +146,7 @@ impl Storage {
         let is_alike = self.to_string() == text;
         let Address::Folder(root) = &*self.address else { return is_alike };
         let is_same = folder::is_same([root.into(), text.into()]);
-        is_alike || timeout(self.patience, is_same).await == Ok(true)
+        is_alike || timeout(self.patience(), is_same).await == Ok(true)
     }
 
     /// Gives an error unless the claim of `edition` can be seen from here. Another machine may have a
@@ -162,10 +169,12 @@ impl Storage {
     }
 
     /// Checks an object that a new copy is to reuse, and makes it as young as that. A purge by age would take it otherwise.
-    pub async fn renew(&self, object: &Object) -> Result<(), PlaceError> {
+    /// In S3 that takes an upload, which is spared an object that is younger than `most_age`.
+    pub async fn renew(&self, object: &Object, most_age: Duration) -> Result<(), PlaceError> {
         let (bytes, name) = (self.read(object).await?, object.path());
-        let is_fresh =
-            call!(self.freshen(name.clone())).await.map_err(|it| self.failed(&name, it))?;
+        let is_fresh = call!(self.freshen(name.clone(), most_age))
+            .await
+            .map_err(|it| self.failed(&name, it))?;
         if is_fresh { Ok(()) } else { self.put(name, vec![bytes]).await }
     }
 
@@ -243,6 +252,29 @@ impl Storage {
         PlaceError::failed(self.show(path), cause)
     }
 
+    /// A guest has as long as a client, so that nothing is sent twice over a narrow link. But it leaves a silent place to others.
+    async fn await_answer<T>(&self, call: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        let knocks = async {
+            loop {
+                sleep(GUEST_KNOCKS.0).await;
+                if let Err(error) = self.knock(GUEST_KNOCKS.1).await {
+                    return error;
+                }
+            }
+        };
+        tokio::select! {
+            outcome = within(self.patience(), call) => outcome,
+            error = knocks, if self.is_guest => Err(error),
+        }
+    }
+
+    async fn knock(&self, patience: Duration) -> io::Result<()> {
+        match &self.files {
+            Files::Folder(folder) => within(patience, folder.knock()).await,
+            Files::Bucket(bucket) => within(patience, bucket.knock()).await,
+        }
+    }
+
     async fn list<T: Send + 'static>(
         &self,
         folder: &'static str,
@@ -258,7 +290,7 @@ impl Storage {
     ) -> Result<Storage, PlaceError> {
         let folder =
             within(patience, folder).await.map_err(|it| PlaceError::failed(&address, it))?;
-        Ok(Storage { address: address.into(), files: Files::Folder(folder), patience })
+        Ok(Storage { address: address.into(), files: Files::Folder(folder), is_guest: false })
     }
 
     async fn in_bucket(
@@ -267,7 +299,7 @@ impl Storage {
     ) -> Result<Storage, PlaceError> {
         blocking(move || {
             let files = Files::Bucket(Bucket::open(&address, signed)?);
-            Ok(Storage { address: address.into(), files, patience: BUCKET_PATIENCE })
+            Ok(Storage { address: address.into(), files, is_guest: false })
         })
         .await
     }

@@ -1,12 +1,18 @@
-//! Places at an S3 server that is silent, or errs.
+//! Places at an S3 server that is silent, slow or untrusted, or errs.
 
-use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpListener;
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use allback_place::{Edition, Location, Rights, Storage};
+use allback_place::{Edition, Location, OBJECT_BYTES, Rights, Storage};
+use rustls::crypto::ring;
+use rustls::pki_types::PrivateKeyDer;
+use rustls::{ServerConfig, ServerConnection, StreamOwned};
 
 const SILENCE: &str = "";
 const TOO_SLOW: &str = "400 Bad Request";
@@ -43,13 +49,122 @@ async fn place_with(
             });
         }
     });
+    (Storage::create(location(&endpoint, more)).await.unwrap(), requests)
+}
+
+fn location(endpoint: &str, more: &[(&str, &str)]) -> Location {
     let variables = [
-        ("AWS_ENDPOINT_URL", &*endpoint),
+        ("AWS_ENDPOINT_URL", endpoint),
         ("AWS_ACCESS_KEY_ID", "tester"),
         ("AWS_SECRET_ACCESS_KEY", "only-for-this-test"),
     ];
-    let location = Location::from("s3://bucket/x").with_variables([&variables, more].concat());
-    (Storage::create(location).await.unwrap(), requests)
+    Location::from("s3://bucket/x").with_variables([&variables, more].concat())
+}
+
+/// Starts a server, and says where.
+fn serve(serve_one: impl Fn(TcpStream) + Clone + Send + 'static) -> SocketAddr {
+    let server = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = server.local_addr().unwrap();
+    thread::spawn(move || {
+        for link in server.incoming() {
+            let serve_one = serve_one.clone();
+            thread::spawn(move || serve_one(link.unwrap()));
+        }
+    });
+    address
+}
+
+/// Reads a request, with a `pause` after each MiB of its body, and grants it.
+fn grant(link: impl Read + Write, pause: Duration) -> io::Result<()> {
+    let (mut link, mut len) = (BufReader::new(link), 0);
+    for line in link.by_ref().lines() {
+        match line?.to_lowercase().as_str() {
+            "" => break,
+            line => {
+                len = line.strip_prefix("content-length: ").map_or(len, |it| it.parse().unwrap())
+            }
+        }
+    }
+    let mut body = link.take(len);
+    while io::copy(&mut body.by_ref().take(1 << 20), &mut io::sink())? > 0 {
+        thread::sleep(pause);
+    }
+    let headers = "ETag: \"1\"\r\nContent-Length: 0\r\nConnection: close";
+    let link = body.get_mut().get_mut();
+    write!(link, "HTTP/1.1 {FINE}\r\n{headers}\r\n\r\n").and_then(|()| link.flush())
+}
+
+async fn guest_of(storage: &Storage) -> Storage {
+    let pass = storage.pass(Rights::default(), Duration::ZERO).await.unwrap().unwrap();
+    Storage::enter(pass).await.unwrap()
+}
+
+/// Three objects take 48 s at 1 MiB a second.
+#[tokio::test]
+async fn a_worker_uploads_each_object_once_however_narrow_its_link() {
+    static LINKS: AtomicUsize = AtomicUsize::new(0);
+    let address = serve(|link| {
+        let mut method = [0; 3];
+        link.peek(&mut method).unwrap();
+        LINKS.fetch_add(usize::from(&method == b"PUT"), Relaxed);
+        _ = grant(link, Duration::from_secs(3));
+    });
+    let storage = Storage::create(location(&format!("http://{address}"), &[])).await.unwrap();
+    let guest = guest_of(&storage).await;
+    let writes = [1, 2, 3].map(|it| guest.write(edition(), vec![vec![it; OBJECT_BYTES].into()]));
+    futures_util::future::try_join_all(writes).await.unwrap();
+    assert_eq!(LINKS.load(Relaxed), 3);
+}
+
+#[tokio::test]
+async fn a_worker_leaves_a_server_that_falls_silent_to_others() {
+    let guest = guest_of(&place(&[FINE, SILENCE, SILENCE, SILENCE, SILENCE]).await).await;
+    let began = Instant::now();
+    guest.write(edition(), vec!["bytes".into()]).await.unwrap_err();
+    assert!(began.elapsed() < Duration::from_secs(35));
+}
+
+#[tokio::test]
+async fn an_error_names_its_deepest_cause() {
+    let closed = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let storage = Storage::create(location(&format!("http://{closed}"), &[])).await.unwrap();
+    let error = storage.write(edition(), vec!["bytes".into()]).await.unwrap_err().to_string();
+    assert!(error.contains("refused"), "{error}");
+}
+
+#[tokio::test]
+async fn a_bundle_of_authorities_is_trusted_alone_and_workers_get_its_certificates_but_no_key() {
+    let folder = tempfile::tempdir().unwrap();
+    let [own, other] = [(); 2].map(|()| rcgen::generate_simple_self_signed(["127.0.0.1".into()]));
+    let (own, other) = (own.unwrap(), other.unwrap());
+    let key = PrivateKeyDer::try_from(own.signing_key.serialize_der()).unwrap();
+    #[allow(deprecated, reason = "it lacks only post-quantum algorithms")]
+    let config = ServerConfig::builder_with_provider(ring::default_provider().into());
+    let config = config.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+    let config = Arc::new(config.with_single_cert(vec![own.cert.der().clone()], key).unwrap());
+    let address = serve(move |link| {
+        let tls = ServerConnection::new(config.clone()).unwrap();
+        _ = grant(StreamOwned::new(tls, link), Duration::ZERO);
+    });
+    let open = async |pem: String| {
+        let bundle = folder.path().join("bundle");
+        std::fs::write(&bundle, pem).unwrap();
+        let more = [("AWS_CA_BUNDLE", bundle.to_str().unwrap())];
+        Storage::create(location(&format!("https://{address}"), &more)).await
+    };
+    let write = async |it: &Storage| it.write(edition(), vec!["bytes".into()]).await;
+
+    let storage = open(own.signing_key.serialize_pem() + &own.cert.pem()).await.unwrap();
+    let error = open(String::new()).await.err().unwrap().to_string();
+    assert!(error.starts_with("AWS_CA_BUNDLE"), "{error}");
+    write(&storage).await.unwrap();
+    write(&guest_of(&storage).await).await.unwrap();
+    let pass = storage.pass(Rights::default(), Duration::ZERO).await.unwrap();
+    let (pass, key) = (postcard::to_stdvec(&pass).unwrap(), own.signing_key.serialize_der());
+    assert!(!pass.windows(key.len()).any(|it| it == key));
+
+    let error = write(&open(other.cert.pem()).await.unwrap()).await.unwrap_err().to_string();
+    assert!(error.contains("certificate"), "{error}");
 }
 
 #[tokio::test]

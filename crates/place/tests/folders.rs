@@ -320,6 +320,43 @@ async fn clearing_up_keeps_the_copy_and_no_try_that_it_has_met_can_become_one() 
 }
 
 #[tokio::test]
+async fn a_try_clears_away_those_before_it_and_no_later_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let storage = place(folder.path()).await;
+    complete(draft(&storage, "first").await).await;
+    let (mut killed, index) = draft(&storage, "killed").await;
+    let (own, later) = (draft(&storage, "own").await, draft(&storage, "later").await);
+    own.0.clear_earlier().await.unwrap();
+    assert!(storage.read(&index.objects[0]).await.is_err());
+    assert!(killed.seal(&Index::default()).await.is_err());
+    assert_eq!(read(&storage).await.unwrap(), ["first"; 2]);
+    complete(own).await;
+    complete(later).await;
+    assert_eq!(read(&storage).await.unwrap(), ["later"; 2]);
+}
+
+#[tokio::test]
+async fn a_copy_that_is_held_outlasts_later_ones_but_only_a_few_do() {
+    let folder = tempfile::tempdir().unwrap();
+    let (storage, mut readers) = (place(folder.path()).await, Vec::new());
+    for text in ["0", "1", "2", "3", "last"] {
+        // A killed try has the next clear up.
+        drop(draft(&storage, "killed").await);
+        let next = draft(&storage, text).await;
+        next.0.clear_earlier().await.unwrap();
+        complete(next).await;
+        readers.push(Saved::open(&storage).await.unwrap());
+        readers.last().unwrap().hold().await.unwrap();
+    }
+    for (n, reader) in readers.iter().enumerate() {
+        assert_eq!(reader.check_records().await.is_ok(), n > 0, "{n}");
+        reader.release().await.unwrap();
+    }
+    complete(draft(&storage, "free").await).await;
+    assert_eq!(files(folder.path()).len(), 4);
+}
+
+#[tokio::test]
 async fn an_index_that_points_nowhere_is_damage() {
     let edits: [fn(&mut Index); 5] = [
         |it| it.tables[0].content = 1,
@@ -345,7 +382,7 @@ async fn an_object_that_is_reused_is_as_young_as_its_new_copy() {
     let (_, index) = draft(&storage, "first").await;
     let file = files(&folder.path().join("objects")).remove(0);
     fs::File::open(&file).unwrap().set_modified(UNIX_EPOCH).unwrap();
-    storage.renew(&index.objects[0]).await.unwrap();
+    storage.renew(&index.objects[0], Duration::ZERO).await.unwrap();
     assert!(fs::metadata(file).unwrap().modified().unwrap() > UNIX_EPOCH);
 }
 

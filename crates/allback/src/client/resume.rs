@@ -83,15 +83,28 @@ impl Client {
     ) -> Result<T, Error> {
         let background = &self.0.background;
         let storage = background.wait(Storage::open(from))?;
+        let (mut was_overtaken, warn) = (false, |error: &PlaceError| tracing::warn!("{error}"));
         loop {
             let identity = self.identity()?;
             // A fence has voided it for good, so it would not help to start over.
             identity.check(&Vec::from_iter(program.map(|it| it.handle.clone())))?;
             let mut saved = background.wait(Saved::open(&storage))?;
-            match read(&identity, &mut saved) {
+            // Otherwise it would never finish while backups come more often than it takes.
+            let holds = was_overtaken && background.wait(saved.hold()).inspect_err(warn).is_ok();
+            let outcome = read(&identity, &mut saved);
+            if holds {
+                _ = background.wait(saved.release()).inspect_err(warn);
+            }
+            match outcome {
                 Err(Error::Fenced) => {}
                 Err(Error::Place(PlaceError::Damaged { .. }))
-                    if background.wait(saved.is_replaced())? => {}
+                    if background.wait(saved.is_replaced())? =>
+                {
+                    tracing::warn!(
+                        "a later copy has replaced the one that was being read; starting over"
+                    );
+                    was_overtaken = true;
+                }
                 outcome => return outcome,
             }
         }

@@ -26,6 +26,10 @@ const PAGES_AHEAD: usize = 8;
 const SLOW_PAGE: Duration = Duration::from_secs(2);
 /// Each cut pauses the job, so a call fails once it has lost so many.
 const MOST_CUTS: u32 = 8;
+/// A table in S3 is uploaded again once it is this old, or a rule for expiry would take it long before the rest of its copy.
+const SUSPENSION_AGE: Duration = Duration::from_secs(3600);
+/// The same for a backup, which the next soon replaces. Such rules count in days.
+const BACKUP_AGE: Duration = Duration::from_secs(12 * 3600);
 
 /// A whole copy of a job, which [`Client::resume`] can go on with.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -59,7 +63,8 @@ impl Client {
         self.copy_job_while(name, to.into(), Some(grace), &|| true)
     }
 
-    /// Makes the same copy as [`Client::suspend`], but the job keeps running.
+    /// Makes the same copy as [`Client::suspend`], but the job keeps running. It writes only the tables that the place
+    /// lacks. If it fails, the place keeps its last whole copy.
     pub fn back_up(&self, name: &str, to: impl Into<Location>) -> Result<JobCopy, Error> {
         self.copy_job_while(name, to.into(), None, &|| true)
     }
@@ -84,25 +89,35 @@ impl Client {
             let storage = &Storage::create(to).await?;
             let attempt =
                 Attempt { client: self, job: status.id, call: 0, mode, store, storage, is_wanted };
-            match attempt.repeat(&status).await {
-                Err(Error::Place(PlaceError::Failed { .. }))
-                    if make_room(storage, &status).await =>
-                {
-                    attempt.repeat(&status).await
-                }
-                outcome => outcome,
-            }
+            try_out(storage, &status).await?;
+            attempt.repeat(&status).await
         })
     }
 }
 
-/// Says whether tries that were cut short had left anything in a place that has failed, and may be full.
-async fn make_room(storage: &Storage, job: &JobStatus) -> bool {
-    let has_cleared = Draft::clear_unfinished(storage, &origin(job)).await.unwrap_or(false);
-    if has_cleared {
-        tracing::warn!("removed what earlier tries had left in {storage}; starting over");
+/// A trial, so that a place which cannot be used disturbs no task. Tries that were cut short may have filled it.
+async fn try_out(storage: &Storage, job: &JobStatus) -> Result<(), PlaceError> {
+    let origin = origin(job);
+    let trial = async || Draft::begin(storage, &job.name, &origin).await?.tidy().await;
+    match trial().await {
+        Err(PlaceError::Failed { .. })
+            if Draft::clear_unfinished(storage, &origin).await.unwrap_or(false) =>
+        {
+            tracing::warn!("removed what earlier tries had left in {storage}");
+            trial().await
+        }
+        outcome => outcome,
     }
-    has_cleared
+}
+
+async fn tidy(draft: Option<Draft>) {
+    if let Some(draft) = draft {
+        _ = draft.tidy().await.inspect_err(warn_of_stale_files);
+    }
+}
+
+fn warn_of_stale_files(error: &PlaceError) {
+    tracing::warn!("stale files stay until the next copy: {error}");
 }
 
 /// What tells a job from any other in the world. It stays the same when the job is resumed.
@@ -147,8 +162,6 @@ struct Attempt<'a> {
 impl Attempt<'_> {
     /// Runs with a new call, for as long as only the cut is lost.
     async fn repeat(self, job: &JobStatus) -> Result<JobCopy, Error> {
-        // A trial, so that a place which cannot be used disturbs no task.
-        Draft::begin(self.storage, &job.name, &origin(job)).await?.tidy().await?;
         for _ in 0..MOST_CUTS {
             match (Attempt { call: new_call()?, ..self }).run(job).await {
                 // Only the cut keeps the tables of a job that runs, so one that is freed tells of the same loss.
@@ -178,13 +191,11 @@ impl Attempt<'_> {
             () = unwanted => Err(Error::Cancelled),
             outcome = self.copy(job, &mut draft) => outcome,
         };
+        // The next backup may be waiting for the cut. Once that has claimed its edition, this one can remove nothing.
+        tidy(draft.take_if(|_| outcome.is_ok())).await;
         // A home that does not hear this lets go by itself in that time.
         _ = timeout(LEASE, self.order(Order::LetGo { call: self.call })).await;
-        if let Some(draft) = draft
-            && let Err(error) = draft.tidy().await
-        {
-            tracing::warn!("stale files stay until the next copy: {error}");
-        }
+        tidy(draft).await;
         outcome
     }
 
@@ -197,13 +208,23 @@ impl Attempt<'_> {
         // A job has one cut at a time. If the edition were claimed sooner, an earlier cut could get a later one.
         let write = async {
             let draft = draft.insert(Draft::begin(self.storage, &job.name, &origin(job)).await?);
+            // The cut may have gone to another before this claim was made. That one's edition would then be the earlier.
+            self.order(Order::Renew(cut.id)).await?;
+            _ = draft.clear_earlier().await.inspect_err(warn_of_stale_files);
             let bytes = self.write(&cut, draft).await?;
             self.check_scopes(&cut).await.map(|()| bytes)
         };
         let bytes = tokio::select! {
-            bytes = write => bytes?,
+            bytes = write => bytes,
             Err(error) = self.renew(&cut) => return Err(error),
         };
+        // If the cut is lost, whoever has the next may have cleared this try away. That is no fault of the place.
+        if let Err(Error::Place(_)) = bytes
+            && let Ok(renewal) = timeout(LEASE, self.order(Order::Renew(cut.id))).await
+        {
+            renewal?;
+        }
+        let bytes = bytes?;
         let place = self.storage.to_string();
         if self.mode == Mode::KeepRunning {
             return Ok(JobCopy { place, bytes });
@@ -265,7 +286,8 @@ impl Attempt<'_> {
         }
         audit.conclude().map_err(|flaw| Error::NotSuspended(flaw.to_string()))?;
         let (tables, place) = (Vec::from_iter(tables), (self.storage, draft.edition()));
-        let earlier = draft.earlier_tables().await?;
+        let most_age = if self.mode == Mode::KeepRunning { BACKUP_AGE } else { SUSPENSION_AGE };
+        let earlier = (draft.earlier_tables().await?, most_age);
         Ok(draft.seal(&self.store.export(&tables, place, earlier).await?).await?)
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use allback::{BackupFlags, Client, ClientOptions, JobCopy, ResumeOptions};
 use allback_protocol::text::one_line;
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use serde_json::json;
 
@@ -15,6 +15,8 @@ use super::settings::SettingsArgs;
 use crate::exit::Exit;
 use crate::interrupt::with_client;
 use crate::output::Output;
+
+const KEPT: &str = "and the place keeps its last whole copy, if it has one";
 
 #[derive(clap::Args)]
 pub struct SuspendArgs {
@@ -59,11 +61,14 @@ pub struct ResumeArgs {
 
 pub fn suspend(args: SuspendArgs, out: Output) -> Result<Exit> {
     let SuspendArgs { name, to, keep_running, grace, client } = args;
-    with_client(client, move |client| {
+    let exit = with_client(client, move |client| {
         find(client, &name)?;
         let grace = grace.unwrap_or(Client::SUSPEND_GRACE);
         let (JobCopy { place, bytes }, done) = match keep_running {
-            true => (client.back_up(&name, to)?, "backed up"),
+            true => (
+                client.back_up(&name, to).context(format!("the backup has failed, {KEPT}"))?,
+                "backed up",
+            ),
             false => (client.suspend_with_grace(&name, to, grace)?, "suspended"),
         };
         let text = one_line(format_args!("job {name}: {done} to {place} ({})", ByteSize(bytes)));
@@ -71,7 +76,11 @@ pub fn suspend(args: SuspendArgs, out: Output) -> Result<Exit> {
             json!({ "name": name, "place": place, "bytes": bytes, "suspended": !keep_running });
         out.print(json, text)?;
         Ok(Exit::Success)
-    })
+    })?;
+    if keep_running && matches!(exit, Exit::Interrupted) {
+        tracing::warn!("the backup was interrupted, {KEPT}");
+    }
+    Ok(exit)
 }
 
 pub fn resume(args: ResumeArgs, out: Output) -> Result<Exit> {

@@ -4,6 +4,7 @@ mod absent_homes;
 mod annex;
 mod api;
 mod attic;
+mod backing_up;
 mod bad_input;
 mod bounds;
 mod browser;

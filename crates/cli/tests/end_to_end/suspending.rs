@@ -13,8 +13,8 @@ use crate::harness::*;
 use crate::s3_server::{S3Server, SECRET};
 use crate::tasks::{Do, Gate, pattern};
 
-const SMALL: &str = "--banks 1 --replicas 1 --workers 2 --slots 2";
-const LARGE: &str = "--banks 2 --workers 4 --slots 2";
+pub const SMALL: &str = "--banks 1 --replicas 1 --workers 2 --slots 2";
+pub const LARGE: &str = "--banks 2 --workers 4 --slots 2";
 const DEPTH: u32 = 6;
 /// Some share an object, one fills several, and two have the same bytes.
 const SIZES: [usize; 7] = [0, 1, 5000, 5000, 300_000, 15 << 20, (33 << 20) + 7];
@@ -91,7 +91,7 @@ impl Task for Quest {
 }
 
 /// Submits the job `quest`, which cannot end before the gate opens.
-fn begin(turn: &Turn, client: &Client) -> (Job, Gate) {
+pub fn begin(turn: &Turn, client: &Client) -> (Job, Gate) {
     let (gate, library) =
         (Gate::new(turn, "gate"), SIZES.map(|it| client.put(pattern(it)).unwrap()));
     let trail = client.put_with("library", &library).unwrap();
@@ -102,7 +102,7 @@ fn begin(turn: &Turn, client: &Client) -> (Job, Gate) {
 }
 
 #[track_caller]
-fn expect_the_answer(up: &Up) {
+pub fn expect_the_answer(up: &Up) {
     let client = up.client();
     let (job, leaves) = (client.job("quest").unwrap(), 1 << DEPTH);
     let counters = done(&job).counters;
@@ -114,7 +114,7 @@ fn expect_the_answer(up: &Up) {
 }
 
 /// Ends a cluster for good, and starts another.
-fn replace(up: Up, turn: &Turn, flags: &str) -> Up {
+pub fn replace(up: Up, turn: &Turn, flags: &str) -> Up {
     destroy(up);
     Up::with_test_tasks(turn, flags)
 }
@@ -126,17 +126,17 @@ pub fn destroy(Up { process, dir, .. }: Up) {
 }
 
 /// A command in the test's folder, where the place is called `copy`.
-fn command(up: &Up, args: &str) -> Command {
+pub fn command(up: &Up, args: &str) -> Command {
     let mut command = up.command(&format!("{args} --json"));
     command.current_dir(up.dir.parent().unwrap());
     command
 }
 
-fn ask(up: &Up, args: &str) -> Ran {
+pub fn ask(up: &Up, args: &str) -> Ran {
     run(&mut command(up, args))
 }
 
-fn files(folder: &Path) -> Vec<PathBuf> {
+pub fn files(folder: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
     let mut files =
         Vec::from_iter(entries.flat_map(|it| if it.is_dir() { files(&it) } else { vec![it] }));
@@ -144,7 +144,7 @@ fn files(folder: &Path) -> Vec<PathBuf> {
     files
 }
 
-fn large_files(folder: &Path) -> Vec<PathBuf> {
+pub fn large_files(folder: &Path) -> Vec<PathBuf> {
     files(folder).into_iter().filter(|it| it.metadata().unwrap().len() > 8 << 20).collect()
 }
 

@@ -24,8 +24,11 @@ use crate::wire::{Failure, Reply, Request, SERVER_SILENCE, Wish, recv_reply};
 pub(super) const UNDER_WAY: usize = 256;
 /// A worker that has failed gets no errand for this long, so that they do not all wait for it in turn.
 const REST: Duration = Duration::from_secs(20);
-/// A worker gives up by itself on a place that is silent. This much for each object bounds all else that it does.
-const OBJECT_PATIENCE: Duration = Duration::from_secs(60);
+/// A worker gives up by itself on a place that is silent. This much more for each object bounds all else that it does.
+pub(super) const OBJECT_PATIENCE: Duration = Duration::from_secs(60);
+
+/// How long the client itself has to read the tables of an object. Those under way take a fifth of this at 2 MB/s.
+const READ_PATIENCE: Duration = Duration::from_secs(300);
 
 /// The workers that help with one move.
 pub(super) struct Crew {
@@ -63,7 +66,7 @@ impl Crew {
         let here = async move {
             let (began, is_export) = (Instant::now(), !matches!(errand, Errand::Load(..)));
             loop {
-                match run(&node, &storage, &errand).await {
+                match run(&node, &storage, &errand, READ_PATIENCE).await {
                     Err(MoveError::Table(StoreError::Stalled { .. }))
                         if is_export && began.elapsed() > TABLE_PATIENCE =>
                     {
@@ -121,15 +124,17 @@ impl Crew {
             &Errand::Write(edition, _) | &Errand::Name(edition, _) => {
                 Rights { claim: Some(edition), reads: &[], writes: named }
             }
-            Errand::Check(edition, object) => Rights {
+            Errand::Check(edition, object, _) => Rights {
                 claim: Some(*edition),
                 reads: std::slice::from_ref(object),
                 writes: Some(object),
             },
             Errand::Load(_, objects) => Rights { reads: objects, ..Rights::default() },
         };
-        let patience = OBJECT_PATIENCE * rights.reads.len().max(1) as u32;
-        let Some(pass) = self.storage.pass(rights, patience).await? else { return Ok(None) };
+        let objects = rights.reads.len().max(1) as u32;
+        let pass = self.storage.pass(rights, OBJECT_PATIENCE * objects).await?;
+        let Some(pass) = pass else { return Ok(None) };
+        let patience = (OBJECT_PATIENCE + self.storage.patience()) * objects;
         let order = Order { pass, errand: errand.clone() };
         // An errand names its own tables.
         let (to, table) = (self.node.name(disk.id), TableId::new(BankId::FIRST, 0));

@@ -1,6 +1,7 @@
 //! The client's plan for writing tables to a place.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use allback_place::{Content, Edition, Index, OBJECT_BYTES, Object, Piece, Storage, Table};
 use allback_protocol::TableId;
@@ -13,7 +14,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::timeout;
 
 use super::crew::{Crew, UNDER_WAY};
-use super::{Done, Errand, MAX_TABLES, MoveError, Span, TABLE_PATIENCE};
+use super::{Done, Errand, MAX_TABLES, MoveError, Span, TABLE_PATIENCE, copies};
 use crate::nested::{AT_ONCE, Shape};
 use crate::node::StoreState;
 use crate::{Store, StoreError};
@@ -36,16 +37,17 @@ struct Parcel {
 impl Store {
     /// Writes saved tables to a place, with all that they contain. Some share must keep them meanwhile.
     ///
-    /// Bytes that the `earlier` copy has are checked there, and not written again. It waits as [`Store::map`] does.
+    /// Bytes that the `earlier` copy has are checked there, and not written again, unless they are in S3 and older than
+    /// `most_age`. It fails within seconds for a table without a live copy.
     pub async fn export(
         &self,
         tables: &[TableId],
         (storage, edition): (&Storage, Edition),
-        earlier: Index,
+        (earlier, most_age): (Index, Duration),
     ) -> Result<Index, MoveError> {
         let (index, originals) = self.survey(tables).await?;
-        let storage = storage.clone();
-        self.run(move |node| write(node, (storage, edition), index, originals, earlier)).await
+        let (place, earlier) = ((storage.clone(), edition), (earlier, most_age));
+        self.run(move |node| write(node, place, index, originals, earlier)).await
     }
 
     /// An index in which no content has its pieces yet, and an original for each content.
@@ -65,7 +67,7 @@ impl Store {
 
         let (mut index, mut originals, mut positions) =
             (Index::default(), Vec::new(), FxHashMap::default());
-        let found = stream::iter(ids).map(|table| in_time(self.find(table))).buffered(AT_ONCE);
+        let found = stream::iter(ids).map(|table| self.find(table)).buffered(AT_ONCE);
         let found: Vec<_> = found.try_collect().await?;
         for (original, (table, extent, references)) in found.into_iter().zip(shape.tables) {
             let (likeness, len) = (original.digest.likeness.0, original.digest.len);
@@ -99,14 +101,9 @@ impl Store {
         stream::iter(tables).map(ask).buffered(AT_ONCE).try_collect().await
     }
 
-    async fn find(&self, table: TableId) -> Result<Original, StoreError> {
-        let pick = |answer| match answer {
-            Answer::Sources { digest, sources, .. } if !sources.is_empty() => {
-                Some((digest, sources))
-            }
-            _ => None,
-        };
-        let (digest, disks) = self.ask_home(table, ToCatalog::Find(table), pick).await?;
+    async fn find(&self, table: TableId) -> Result<Original, MoveError> {
+        let find = |node: Arc<StoreState>| async move { copies::find(&node, table).await };
+        let (digest, disks) = self.run(find).await?;
         Ok(Original { table, digest, disks })
     }
 }
@@ -120,7 +117,7 @@ async fn write(
     (storage, edition): (Storage, Edition),
     mut index: Index,
     originals: Vec<Original>,
-    earlier: Index,
+    earlier: (Index, Duration),
 ) -> Result<Index, MoveError> {
     let crew = &Crew::new(node, storage);
     match reuse(crew, edition, &mut index, &originals, earlier).await {
@@ -143,7 +140,7 @@ async fn reuse(
     edition: Edition,
     index: &mut Index,
     originals: &[Original],
-    earlier: Index,
+    (earlier, most_age): (Index, Duration),
 ) -> Result<(), MoveError> {
     let pieces: FxHashMap<_, _> =
         earlier.contents.iter().map(|it| (it.likeness, &it.pieces[..])).collect();
@@ -161,7 +158,7 @@ async fn reuse(
         let pick = |done| if let Done::Checked { is_sound } = done { Some(is_sound) } else { None };
         // One small table must not keep a large object, or the place would grow with every backup.
         let is_in_use = 2 * live_bytes >= object.len;
-        let check = Errand::Check(edition, object.clone());
+        let check = Errand::Check(edition, object.clone(), most_age);
         checks.push(async move { Ok(is_in_use && crew.run(check, &disks, pick).await?) });
     }
     let (is_kept, mut positions) = (all_in_order(checks).await?, FxHashMap::default());

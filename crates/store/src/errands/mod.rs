@@ -9,9 +9,11 @@
 //! ```text
 //!  export  import   the client's plans
 //!  crew             who gets each errand
+//!  copies           whether a table can still be read
 //!  run              what an errand does, on a worker or on the client
 //! ```
 
+mod copies;
 mod crew;
 mod export;
 mod import;
@@ -34,7 +36,7 @@ use crate::StoreError;
 const ERRANDS_AT_ONCE: usize = 8;
 /// The most tables in one errand.
 const MAX_TABLES: usize = 1024;
-/// How long an export waits for a table's home, or for a live copy.
+/// How long an export waits for a table's home, or for copies that are live and cannot be read.
 const TABLE_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Why a job's tables could not be moved to a place, or from one.
@@ -57,6 +59,11 @@ pub enum MoveError {
     /// Its job may be paused, and may well get on without that table.
     #[error("a table of it stays out of reach: `allback status` says what is down")]
     OutOfReach,
+    /// The same for a table whose home knows that every worker with a copy has gone.
+    #[error(
+        "table {0} is out of reach, since no live worker has a copy: `allback status` says what is down"
+    )]
+    NoCopy(TableId),
 }
 
 /// An errand as it travels.
@@ -72,8 +79,9 @@ enum Errand {
     Write(Edition, Vec<Span>),
     /// Says which object that would be, so that the client can sign the request for it.
     Name(Edition, Vec<Span>),
-    /// Looks whether an object is sound and renews it, in the place where this edition is claimed.
-    Check(Edition, Object),
+    /// Looks whether an object is sound and [renews](allback_place::Storage::renew) it, in the place where this edition is
+    /// claimed.
+    Check(Edition, Object, Duration),
     /// Saves these tables in the cluster, from pieces of those objects.
     Load(Vec<(TableId, Content)>, Vec<Object>),
 }

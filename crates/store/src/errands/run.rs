@@ -12,7 +12,8 @@ use futures_util::stream::{self, StreamExt, TryStreamExt};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
-use super::{Done, Errand, MAX_TABLES, MoveError, Order, Span};
+use super::crew::OBJECT_PATIENCE;
+use super::{Done, Errand, MAX_TABLES, MoveError, Order, Span, copies};
 use crate::blocking::blocking;
 use crate::manifest::CHUNK_BYTES;
 use crate::node::StoreState;
@@ -25,8 +26,6 @@ use crate::{TableBytes, rent};
 const TABLES_AT_ONCE: usize = 8;
 /// A worker whose bank is down cannot save a table, and must leave it to another.
 const HOME_PATIENCE: Duration = Duration::from_secs(5);
-/// A table's last copy may go while it is exported. The spans under way take a fifth of this at 2 MB/s.
-const FETCH_PATIENCE: Duration = Duration::from_secs(300);
 
 /// Runs a client's errand. The cause of a failure stays in this worker's log, since it could tell the client
 /// what is in files, or on servers, that only the worker can reach.
@@ -38,30 +37,34 @@ pub(crate) async fn serve(node: &Arc<StoreState>, Order { pass, errand }: Order)
         let answers = stream::iter(asks).buffer_unordered(crate::nested::AT_ONCE);
         answers.all(std::future::ready).await.then_some(())?;
     }
-    let outcome = async { run(node, &Storage::enter(pass).await?, &errand).await }.await;
+    let outcome = async { run(node, &Storage::enter(pass).await?, &errand, OBJECT_PATIENCE).await };
+    let outcome = outcome.await;
     outcome.inspect_err(|error| tracing::warn!("leaving a job's tables to others: {error}")).ok()
 }
 
+/// It has so much `patience` to read the tables that it is to write.
 pub(super) async fn run(
     node: &Arc<StoreState>,
     storage: &Storage,
     errand: &Errand,
+    patience: Duration,
 ) -> Result<Done, MoveError> {
     match errand {
         Errand::Write(edition, spans) | Errand::Name(edition, spans) => {
             storage.find_claim(*edition).await?;
             let _counted = node.cache.count_put(spans.iter().map(|it| it.bytes.len() as u64).sum());
             let reads = Vec::from_iter(spans.iter().map(|span| read(node, span)));
-            let chunks = stream::iter(reads).buffered(TABLES_AT_ONCE).try_concat().await?;
+            let chunks = stream::iter(reads).buffered(TABLES_AT_ONCE).try_concat();
+            let chunks = timeout(patience, chunks).await.map_err(|_| MoveError::OutOfReach)??;
             Ok(match errand {
                 Errand::Name(..) => Done::Named(Storage::name(*edition, chunks).await),
                 _ => Done::Written(storage.write(*edition, chunks).await?),
             })
         }
-        Errand::Check(edition, object) => {
+        Errand::Check(edition, object, most_age) => {
             // This machine may have only a replica of the place under its path.
             storage.find_claim(*edition).await?;
-            match storage.renew(object).await {
+            match storage.renew(object, *most_age).await {
                 Ok(()) => Ok(Done::Checked { is_sound: true }),
                 Err(PlaceError::Damaged { .. }) => Ok(Done::Checked { is_sound: false }),
                 Err(error) => Err(error.into()),
@@ -93,7 +96,7 @@ impl Errand {
                 let len = spans.iter().map(|it| it.bytes.len()).fold(0, usize::saturating_add);
                 spans.len() <= MAX_TABLES && len <= OBJECT_BYTES && spans.iter().all(is_chunks)
             }
-            Errand::Check(_, object) => is_small(object),
+            Errand::Check(_, object, _) => is_small(object),
             Errand::Load(tables, objects) => {
                 tables.len() <= MAX_TABLES && objects.iter().all(is_small)
             }
@@ -121,8 +124,10 @@ async fn read(node: &StoreState, span: &Span) -> Result<Vec<Bytes>, MoveError> {
     }
     let starts = span.bytes.clone().step_by(CHUNK_BYTES);
     let ranges = Vec::from_iter(starts.map(|it| it..span.bytes.end.min(it + CHUNK_BYTES)));
-    let fetch = rent::fetch(node, (span.table, span.digest.len), &ranges);
-    let parts = timeout(FETCH_PATIENCE, fetch).await.map_err(|_| MoveError::OutOfReach)??;
+    let parts = tokio::select! {
+        parts = rent::fetch(node, (span.table, span.digest.len), &ranges) => parts?,
+        loss = copies::await_loss(node, span.table) => return Err(loss),
+    };
     Ok(parts.into_iter().map(|part| part.bytes).collect())
 }
 
