@@ -518,6 +518,7 @@ Each says what happened, what found it, and what fixed it.
 - [A resume made other jobs wait for a larger worker](resume-delayed-other-jobs.md).
 - [A shipped job waited where `/dev/shm` had `noatime`](shared-memory-without-times.md).
 - [`ready` counts a worker that has just died](ready-counts-a-dead-worker.md).
+- [An error for a fixed limit was tried six times in full](fixed-limit-was-tried-in-full.md).
 - [A client of the outside check did not finish](client-did-not-finish.md).
 - [A leftover replica revokes credentials in a restored cluster](leftover-revoked-in-a-restored-cluster.md).
 - [A short outage had a clean-up given up](outage-dropped-a-clean-up.md).

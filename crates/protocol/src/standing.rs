@@ -155,6 +155,8 @@ pub enum Blame {
     /// The run lacked memory, which earlier runs may have left behind. The worker restarts, and the task should be
     /// the first that a new process gets.
     Leftovers,
+    /// The task has made more of something than any run may.
+    Limit,
 }
 
 /// A sort of task that a worker is kept from, but for a trial now and then.

@@ -63,6 +63,9 @@ pub struct Tries {
     /// Whether the last ended its worker's process.
     #[serde(default)]
     was_crash: bool,
+    /// Whether one has gone over a fixed limit.
+    #[serde(default)]
+    was_over_limit: bool,
 }
 
 impl Site {
@@ -156,6 +159,7 @@ impl Tries {
         self.note_time(bank, now_ms);
         let pause_ms = (self.spanned_ms + self.first_pause_ms()).min(PAUSES_MS.1);
         (self.gap_ms, self.span_ms) = (self.gap_ms.min(pause_ms), None);
+        self.was_over_limit = false;
     }
 
     /// Says whether the run that is about to be noted has ended its worker's process.
@@ -188,6 +192,15 @@ impl Tries {
         let weight = if is_telling { ERROR_WEIGHTS.0 } else { ERROR_WEIGHTS.1 };
         self.weight = if self.left_ms() == 0 { self.weight.saturating_add(weight) } else { 0 };
         self.weight > 0
+    }
+
+    /// A run at `site` has gone over a fixed limit. Says whether the task is to be given up.
+    ///
+    /// No place or moment is to blame for that, and a try may cost gigabytes. The one repeat is for a task that makes
+    /// something else each time.
+    pub fn note_over_limit(&mut self, site: Site) -> bool {
+        self.note_site(site);
+        std::mem::replace(&mut self.was_over_limit, true)
     }
 
     /// Whether the span is over, and the task has since had as good as so many telling `errors`.

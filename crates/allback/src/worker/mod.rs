@@ -12,6 +12,7 @@ mod crash;
 mod dynamic;
 mod failure;
 mod fetching;
+mod fixed_limits;
 mod flush;
 mod handlers;
 mod idle_list;

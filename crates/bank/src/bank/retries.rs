@@ -87,7 +87,7 @@ impl Bank {
             return self.queues.set_aside.pause(&mut self.parts, task, until_ms);
         }
         match blame {
-            Blame::Nobody | Blame::Final | Blame::Leftovers => {}
+            Blame::Nobody | Blame::Final | Blame::Leftovers | Blame::Limit => {}
             Blame::Slowness => self.standings.note_late(site, sort, job, now_ms),
             _ if history.tries.reflects_on(site) => {
                 self.standings.note_failure(site, sort, &line, now_ms)
@@ -98,6 +98,15 @@ impl Bank {
         let mut weighed = false;
         match blame {
             Blame::Final => return self.fail_for_good(task, error),
+            Blame::Limit => {
+                history.errors = history.errors.saturating_add(1);
+                if history.tries.note_over_limit(site) {
+                    let reason = format!("{error} ({} attempts)", history.errors);
+                    return self.fail_for_good(task, reason);
+                }
+                history.error = line;
+                self.count_requeued(&mut task);
+            }
             Blame::Leftovers => {
                 let until_ms = awaits_process_until(history.needs.stops, now_ms);
                 history.next = Some(Next::Try);

@@ -63,6 +63,8 @@ fn a_job_over_a_limit_fails_by_its_name_and_stops_no_other() {
     ] {
         let reason = failure(&submit(name, task));
         assert!(reason.contains(&limit.to_string()), "{reason}");
+        // The job's home finds the first, so that has no tries.
+        assert!(name == "counters" || reason.contains("(2 attempts)"), "{reason}");
     }
     let reason = failure(&submit("errors", Greed::Rants(12_000)));
     assert!(reason.contains("bytes are left out") && reason.contains("the cause"), "{reason}");
