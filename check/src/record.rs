@@ -350,6 +350,10 @@ pub enum Entry {
     },
     /// The client has read everything again, deleted its jobs and dropped its pins and references.
     Finished,
+    /// The calls for which it has long been waiting, each with when it began.
+    StillOpen {
+        calls: Vec<(Time, String)>,
+    },
 
     // The watcher.
     Event {

@@ -74,9 +74,29 @@ pub fn judge(lines: &[Line], skew: Time) -> Report {
         report.broken(Promise::Evidence, history.end, "no job was done".into());
     }
     if history.is_within_model() && history.clients_finished.is_none() {
-        report.broken(Promise::Evidence, history.end, "a client did not finish".into());
+        report.broken(
+            Promise::Evidence,
+            history.end,
+            format!("a client did not finish{}", open_calls(lines)),
+        );
     }
     report
+}
+
+/// What each client's process that never finished last said that it was waiting for.
+fn open_calls(lines: &[Line]) -> String {
+    let mut last = std::collections::BTreeMap::new();
+    for line in lines {
+        match &line.entry {
+            Entry::StillOpen { calls } => _ = last.insert(line.process, (line.at, calls)),
+            Entry::Finished => _ = last.remove(&line.process),
+            _ => {}
+        }
+    }
+    let calls = last.into_values().flat_map(|(at, calls)| calls.iter().map(move |call| (at, call)));
+    calls
+        .map(|(at, (since, what))| format!("; {what} was open for {} s", (at - since) / SECOND))
+        .collect()
 }
 
 /// Some lines speak for themselves.

@@ -31,6 +31,15 @@ fn an_accepted_job_without_a_verdict() {
 }
 
 #[test]
+fn a_client_that_did_not_finish_is_reported_with_its_open_call() {
+    let calls = vec![(2_000_000, "job hostile-7".into())];
+    let line = |entry| Line { process: 0, at: 42_000_000, entry };
+    let lines = [line(submitting(1)), line(Entry::StillOpen { calls })];
+    let findings = judge(&lines, 0).findings();
+    assert!(findings.contains("did not finish; job hostile-7 was open for 40 s"), "{findings}");
+}
+
+#[test]
 fn a_free_while_a_task_holds_the_table() {
     assert_eq!(Record::sound().and(250, freed()).broken(), [P3]);
 }

@@ -20,8 +20,8 @@ use super::task::{Outcome, Step};
 use super::tree::{Branch, mended};
 use super::{
     PATIENCE, bounds, crash, editions, flood, glutton, graphs, hoard, homes, is_expected, job_name,
-    job_number, lemmas, lines, mover, pace, programs, prover, puts, questions, reads, ring,
-    service, stranded, swarm, tails, timed, tower, wander,
+    job_number, lemmas, lines, mover, open_calls, pace, programs, prover, puts, questions, reads,
+    ring, service, stranded, swarm, tails, timed, tower, wander,
 };
 use crate::record::{self, Entry, JobNumber, Reader, Shape, Status};
 
@@ -158,6 +158,7 @@ pub enum Mix {
 /// Runs the load until told to finish. Then it stays connected, so that leaving cannot hide a leak.
 pub fn run(options: Options, record: &record::Options) -> Result<()> {
     let past = Past::read(record)?;
+    open_calls::watch();
     let first = JobNumber::from(options.seed) << 24;
     let load = &Load {
         client: Client::connect(options.cluster)?,
@@ -655,8 +656,9 @@ impl Load {
     fn attack(&self) {
         let (number, since) = (self.next_attack.fetch_add(1, Ordering::Relaxed), record::now());
         let attack = Attack::draw(number, &mut Rng::with_seed(number));
-        let ended =
-            allowed("a hostile job", attack.launch(&self.client, &format!("hostile-{number}")));
+        let name = format!("hostile-{number}");
+        let launch = || attack.launch(&self.client, &name);
+        let ended = allowed("a hostile job", open_calls::named(format!("job {name}"), launch));
         if let Some((what, wrong)) = ended {
             record::write(Entry::Attacked { kind: number % Attack::KINDS, what, since, wrong });
         }
@@ -669,7 +671,10 @@ impl Load {
         if self.mix.aims_at_first_bank() {
             name = allowed(what, homes::at_first_bank(&self.client, &name))?;
         }
-        let wrong = allowed(what, run(&self.client, &name, number))?;
+        let wrong = allowed(
+            what,
+            open_calls::named(format!("job {name}"), || run(&self.client, &name, number)),
+        )?;
         record::write(Entry::Tried { what: name, wrong });
         None
     }
@@ -741,7 +746,10 @@ impl Load {
     }
 
     fn read_verdict(&self, job: JobNumber, handle: &Job, verify_tables: bool) {
-        let Some(status) = confirmed(job, || handle.wait()) else { return };
+        let wait = || confirmed(job, || handle.wait());
+        let Some(status) = open_calls::named(format!("job {}", job_name(job)), wait) else {
+            return;
+        };
         let Some(verdict) = status.verdict else {
             return record::write(Entry::Surprise { what: "wait gave no verdict".into() });
         };
@@ -864,16 +872,20 @@ fn read_provers_results(job: JobNumber, handle: &Job) {
 }
 
 /// Repeats a call for as long as it gives errors that a client can carry on from.
+#[track_caller]
 pub fn persist<T>(mut call: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
-    loop {
-        match call() {
-            Err(error) if is_expected(&error) => sleep(Duration::from_millis(20)),
-            answer => return answer,
+    open_calls::named(format!("the call at {}", std::panic::Location::caller()), || {
+        loop {
+            match call() {
+                Err(error) if is_expected(&error) => sleep(Duration::from_millis(20)),
+                answer => return answer,
+            }
         }
-    }
+    })
 }
 
 /// Makes a call about a job that the cluster has confirmed, and so must still have.
+#[track_caller]
 fn confirmed<T>(job: JobNumber, call: impl FnMut() -> Result<T, Error>) -> Option<T> {
     match persist(call) {
         Err(Error::Refused(

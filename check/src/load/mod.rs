@@ -22,6 +22,7 @@ mod lines;
 mod loans;
 mod mover;
 mod object;
+mod open_calls;
 pub mod pace;
 mod programs;
 pub mod prover;
@@ -52,7 +53,7 @@ pub const LARGE_TABLE_BYTES: usize = 96 << 20;
 pub const WIDEST: u32 = 8;
 
 /// How long a client waits for a job of which nothing says how soon it ends. It must not hang.
-const PATIENCE: std::time::Duration = std::time::Duration::from_secs(120);
+pub const PATIENCE: std::time::Duration = std::time::Duration::from_secs(120);
 
 /// The name under which a job is submitted.
 pub fn job_name(job: JobNumber) -> String {

@@ -16,13 +16,13 @@ use super::disk::Disk;
 use super::node::{Node, Role};
 use super::{names, network, system};
 use crate::judge::{CLEARED_WITHIN, FREED_WITHIN};
-use crate::load::LARGE_TABLE_BYTES;
 use crate::load::client::Mix;
 use crate::load::editions::EDITIONS;
 use crate::load::errand::POOL;
 use crate::load::glutton::TASK_MEMORY_MB;
 use crate::load::puts::DISK_MB;
 use crate::load::swarm::FRONTIER_MB;
+use crate::load::{LARGE_TABLE_BYTES, PATIENCE};
 use crate::record::{
     self, Bank, End, Entry, JobNumber, PROVER, Reader, SECOND, Shape, Time, files_below,
 };
@@ -322,7 +322,8 @@ impl Cluster {
 
     /// Stops the load, and waits until all is freed or P5's time for that is up.
     pub fn finish(&mut self) -> Result<()> {
-        self.stop_load(30 * SECOND)?;
+        // A client may just have begun to wait for a job, and must tidy up after that.
+        self.stop_load(PATIENCE.as_micros() as Time + 30 * SECOND)?;
         let since = record::now();
         self.wait(FREED_WITHIN + 3 * SECOND, |c| c.is_empty(since))?;
         // The census has yet to see the last files go.
