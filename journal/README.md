@@ -109,6 +109,7 @@ All the decisions follow by subject.
 - [Owners, weights and deadlines](owners.md): settings travel ahead of tasks, and the limit on slots that was left out.
 - [Small jobs](small-jobs.md) start at once, in slots that are kept from jobs which want more than their share.
 - [Keys that stick](sticky-keys.md) are dealt in turn, and their tasks wait at the bank.
+- [Pairing](pairing.md): what balancing leaves beside an idle slot is sent there by name.
 - [One scheduler](scheduler.md), outside the safety code, and why 4,000 slots stood idle.
 - [The customer's slice](slice.md) with tables of their real size, and what still holds it back.
 - [The slice on 118, 800 and 1,000 machines](slice-on-a-fleet.md): where its chains' time goes, and seven attempts. [Earlier fleets](earlier-fleets.md).

@@ -10,7 +10,7 @@ use std::os::unix::net::UnixStream;
 use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
-use allback::{Context, Place, Role, Task, TaskError, Worker};
+use allback::{Context, Role, Task, TaskError, Worker};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -67,10 +67,6 @@ impl Task for Late {
 enum Odd {
     /// Ends its worker without a word.
     Exit,
-    /// Keeps its slot until it has been let go by a task that keeps away from its parent.
-    Waiter,
-    Opener,
-    Parent,
     /// Spawns tasks that grow, and wait on a socket between two steps.
     Crowd,
     Grower,
@@ -86,13 +82,6 @@ impl Task for Odd {
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         match self {
             Odd::Exit => _exit(1),
-            Odd::Waiter => await_go(),
-            Odd::Opener => std::fs::write(std::env::temp_dir().join("go"), "")?,
-            Odd::Parent => {
-                cx.spawn_at(Place::Away(0), &Odd::Waiter).and(cx.flush(0))?;
-                std::thread::sleep(Duration::from_secs(1));
-                cx.spawn_at(Place::Away(0), &Odd::Opener).and(cx.flush(1))?;
-            }
             Odd::Crowd => (0..16).try_for_each(|_| cx.spawn(&Odd::Grower))?,
             Odd::Grower => {
                 let ((mut socket, _other), mut kept) = (UnixStream::pair()?, Vec::new());

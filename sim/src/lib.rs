@@ -25,6 +25,7 @@ mod disk;
 mod fault;
 pub mod garbage;
 mod hostile;
+mod lulls;
 mod network;
 mod node;
 mod program;
@@ -43,6 +44,7 @@ mod workload;
 mod world;
 
 pub use fault::Fault;
+pub use lulls::lulls;
 pub use network::Machine;
 pub use program::{Mission, POOL, Step, TaskNo};
 pub use report::Report;

@@ -199,6 +199,8 @@ report! {
         worst_free,
         /// The longest that an offer took to reach a task that looked for it, before any fault.
         worst_spread,
+        /// The longest that a slot was idle while a task waited that it could run.
+        worst_idle,
     }
 }
 

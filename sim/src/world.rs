@@ -350,6 +350,9 @@ impl World {
         if self.now() >= self.operator_at {
             self.give_up_empty_folders();
         }
+        if self.shared.checker().is_idleness_due() {
+            self.check_idle_slots();
+        }
         let first = self.due_at.iter().enumerate().min_by_key(|(_, at)| *at);
         let (mut machine, due_at) =
             first.map(|(machine, at)| (machine, *at)).expect("it has machines");
@@ -375,6 +378,15 @@ impl World {
             self.turn(machine);
         }
         true
+    }
+
+    fn check_idle_slots(&self) {
+        let views = self.machines.iter().filter_map(|computer| match &computer.role {
+            Role::Node { process: Some(node), .. } => node.view(),
+            _ => None,
+        });
+        let views = Vec::from_iter(views);
+        self.shared.checker().check_idle_slots(&views, self.shape.banks.len());
     }
 
     /// Starts a machine's process, unless it is running.

@@ -9,6 +9,7 @@ use allback_protocol::limits::{
 };
 use allback_protocol::membership::Membership;
 use allback_protocol::message::{BankInfo, Lane, PerLane, Prefix, Profile};
+use allback_protocol::opening::Opening;
 use allback_protocol::size::{Class, Sizes};
 use allback_protocol::summary::Pass;
 use allback_protocol::{BankId, ClusterId, JobId, WorkerId};
@@ -202,6 +203,8 @@ pub(crate) enum Command<'a> {
     Crowded(Vec<JobId>),
     /// A worker is to have tasks from the ready queue.
     Pass(Pass),
+    /// A worker has idle slots for tasks that wait in the queues.
+    Fill(Opening),
     /// Another bank is to have so many `bytes` of the waiting tasks of each of these types and jobs.
     SendStrays {
         to: BankId,

@@ -96,7 +96,7 @@ impl Collector for Metrics {
         for (name, count) in cluster.banks.iter().flat_map(|bank| &bank.tasks_waiting) {
             *waiting.entry(name.clone()).or_default() += count;
         }
-        let help = "Tasks that wait for a worker";
+        let help = "Tasks that wait for a slot";
         let mut gauge = encoder.encode_descriptor("tasks_waiting", help, None, Gauge)?;
         for (listed, count) in &waiting {
             let (name, pool) = pool::split(listed);

@@ -9,6 +9,7 @@ use crate::loan::{Claim, Cleared};
 use crate::mark::RunMarks;
 use crate::membership::Order;
 use crate::nesting::Extent;
+use crate::opening::Backlog;
 use crate::settings::JobOptions;
 use crate::size::Outgrowth;
 use crate::standing::{FailedRun, MAX_SUCCESSES, Successes};
@@ -94,6 +95,8 @@ pub struct Commit<'a> {
     pub extra_load: i32,
     /// Now and then, what waits on the worker.
     pub summary: Option<QueueSummary>,
+    /// The tasks there that lack a slot, if that is news.
+    pub backlogs: Option<Vec<Backlog>>,
     /// Whether it drains. One that is only busy may have no demand either, and must keep its sticky keys.
     pub is_draining: bool,
     /// Whether this is the identity's last commit.

@@ -128,8 +128,12 @@ impl TaskTypes {
 
     /// The pool of a task that was delivered with this `kind`.
     pub fn pool_of(&self, kind: Kind) -> &str {
-        let own = self.iter().find(|(it, _)| [*it, it.in_json()].contains(&kind.without_results()));
-        own.map_or(pool::DEFAULT, |(_, listed)| pool::split(listed).1)
+        self.of_delivered(kind).map_or(pool::DEFAULT, |(_, listed)| pool::split(listed).1)
+    }
+
+    /// The type of a task that was delivered with this `kind`.
+    pub fn of_delivered(&self, kind: Kind) -> Option<(Kind, &str)> {
+        self.iter().find(|(it, _)| [*it, it.in_json()].contains(&kind.without_results()))
     }
 
     /// The kinds of those in the default pool.

@@ -16,6 +16,7 @@ use crate::link::Address;
 pub use crate::membership::BankInfo;
 use crate::membership::{Membership, WrittenOff};
 use crate::names::{Matter, Name};
+use crate::opening::{MAX_LISTED, Opening, Requirement};
 use crate::size::{Class, Memory, Size};
 use crate::status::{BankStatus, Event, JobStatus};
 use crate::summary::{Pass, QueueSummary};
@@ -120,6 +121,12 @@ pub enum ToBank<'a> {
         /// How much of each it takes, as tasks count in memory.
         bytes: u32,
     },
+    /// So many tasks have long waited at another bank, which has heard that slots are idle here.
+    Waiting(
+        #[serde(deserialize_with = "codec::at_most::<MAX_LISTED, _, _>")] Vec<(Requirement, u32)>,
+    ),
+    /// The answer: the workers that could start them.
+    Openings(#[serde(deserialize_with = "codec::at_most::<MAX_LISTED, _, _>")] Vec<Opening>),
     /// More of the bytes with which another bank's next batch of work begins. That has the last of them.
     Piece(#[serde(with = "serde_bytes")] &'a [u8]),
     /// How many slots a worker keeps for light jobs.
@@ -194,6 +201,8 @@ pub enum FromBank<'a> {
     Deal(Deal),
     /// Another worker has too few tasks of a job, or worse ones.
     Pass(Pass),
+    /// Another worker has idle slots for tasks that wait here.
+    Fill(Opening),
     /// Nobody wants these shared goals any more: give back those that have not started.
     Recall(Vec<Label>),
     /// Jobs and scopes that are ending early, in order. A worker hears only of those that it has
@@ -428,6 +437,10 @@ pub struct Load {
     pub widest: u32,
     /// Whether light jobs have just come there. The next may have any bank as its home.
     pub has_light_jobs: bool,
+    /// Whether some slots have long been idle, so that it wants to [hear](ToBank::Waiting) of tasks that wait.
+    pub is_seeking: bool,
+    /// How many of its idle slots seem unable to run any of the tasks that wait.
+    pub passed_over: u64,
 }
 
 impl Load {
@@ -445,6 +458,8 @@ impl Load {
             spare: self.spare.saturating_add(other.spare),
             widest: self.widest.max(other.widest),
             has_light_jobs: self.has_light_jobs || other.has_light_jobs,
+            is_seeking: self.is_seeking || other.is_seeking,
+            passed_over: self.passed_over.saturating_add(other.passed_over),
         }
     }
 }

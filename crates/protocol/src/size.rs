@@ -63,6 +63,14 @@ impl Needs {
         self != Needs::default()
     }
 
+    /// Whether it needs several slots, and is not known to need more of its worker.
+    pub fn is_only_wide(self) -> bool {
+        self.least.extra_slots > 0
+            && self.least.memory_mib == 0
+            && self.stops == 0
+            && !self.is_suspect
+    }
+
     /// Whether no other run may exist beside it on a worker of this size, even one that waits without a slot.
     pub fn is_alone_on(self, worker: Size) -> bool {
         self.is_suspect || self.reserved_mib >= worker.memory_mib

@@ -198,7 +198,7 @@ pub struct BankStatus {
     pub machines: BTreeMap<String, Machine>,
     /// Tasks that wait for a worker.
     pub tasks_surplus: u64,
-    /// Those that a worker could take now, by the name of their type, which is empty if the bank does not know it.
+    /// Those that lack a slot, here or on its workers, by the name of their type, which is empty if the bank does not know it.
     /// Among the types that all of its workers run, a large number is divided by a sample.
     pub tasks_waiting: BTreeMap<String, u64>,
     /// Children that it has been told of, and that wait for their parent to finish or flush.

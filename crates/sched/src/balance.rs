@@ -64,28 +64,37 @@ impl WorkerLoad {
 
 impl Survey {
     /// Looks at a bank with these `workers`, and so many tasks `queued` for any of them.
+    ///
+    /// Idle slots for which `is_passed_over` holds can use none of the tasks. If they counted, they would hide that
+    /// this bank has some to spare, and have others send more than its busy workers can use.
     pub fn new(
         workers: impl Iterator<Item = (WorkerId, WorkerLoad)> + Clone,
         queued: u64,
         other_banks: impl Iterator<Item = Load>,
+        is_passed_over: impl Fn(WorkerId) -> bool,
     ) -> Survey {
         let mut load = Load { tasks: queued, ..Load::default() };
-        for (_, WorkerLoad { demand, tasks }) in workers.clone() {
+        for (worker, WorkerLoad { demand, tasks }) in workers.clone() {
+            let idle = u64::from(demand.width.saturating_sub(tasks));
             load.width += u64::from(demand.width);
-            load.idle += u64::from(demand.width.saturating_sub(tasks));
+            load.idle += idle;
+            load.passed_over += if is_passed_over(worker) { idle } else { 0 };
             load.tasks += u64::from(tasks);
         }
         // A bank without workers counts too, or its tasks would be asked for only as slots fall idle.
         let all = other_banks.fold(load, Load::saturating_add);
-        let per_slot = |count: u64| count as f64 / all.width.max(1) as f64;
+        let per_slot =
+            |count: u64| count as f64 / all.width.saturating_sub(all.passed_over).max(1) as f64;
         let percent_idle = |of: Load| (100.0 * of.idle as f64 / of.width.max(1) as f64) as u8;
         let idle = Idleness { cluster: percent_idle(all), bank: percent_idle(load) };
         let level = per_slot(all.tasks).max(1.0);
 
-        let (mut lack, mut above, mut excess) = (0, 0, Vec::new());
+        let (mut lack, mut in_vain, mut above, mut excess) = (0, 0, 0, Vec::new());
         for (worker, WorkerLoad { demand, tasks }) in workers {
             let target = ((f64::from(demand.width) * level) as u32).min(demand.want);
-            lack += u64::from(target.saturating_sub(tasks));
+            let short = u64::from(target.saturating_sub(tasks));
+            lack += short;
+            in_vain += if is_passed_over(worker) { short } else { 0 };
             if tasks > target {
                 let half = (tasks - target).div_ceil(2);
                 above += u64::from(tasks - target);
@@ -93,7 +102,7 @@ impl Survey {
             }
         }
         excess.sort_unstable_by_key(|excess| (Reverse(excess.tasks), excess.worker));
-        load.spare = (queued + above) as i64 - lack as i64;
+        load.spare = (queued + above) as i64 - (lack - in_vain) as i64;
         Survey { load, idle, lack, excess }
     }
 
@@ -132,7 +141,7 @@ mod tests {
             let demand = WorkerDemand { width: 2, want: 100 };
             (WorkerId { bank: BankId::FIRST, serial }, WorkerLoad { demand, tasks })
         });
-        Survey::new(workers, 0, other_banks.iter().copied())
+        Survey::new(workers, 0, other_banks.iter().copied(), |_| false)
     }
 
     #[test]

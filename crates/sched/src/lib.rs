@@ -8,6 +8,7 @@
 //! - Tasks that read large tables are found by [`ReadStats`], and dealt out by [`Spread`].
 //! - [`Room`] says when a task can start that needs more than one slot, and [`memory`] how many fit.
 //! - A bank's leader evens out queues by [`balance`], and their jobs and priorities by [`mixing`].
+//! - Whatever still waits beside an idle slot is sent there by [`pairing`].
 //! - It has workers keep a [`reserve`] of slots, so that small jobs start at once.
 //! - A bank tells a bad task from a bad worker by each task's [tries](retry) and each worker's [`standing`].
 //! - [`tuning`] has all the constants.
@@ -18,6 +19,7 @@ mod fair_share;
 pub mod memory;
 pub mod mixing;
 mod order;
+pub mod pairing;
 mod policy;
 mod read_stats;
 pub mod reserve;

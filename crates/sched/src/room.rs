@@ -97,6 +97,11 @@ impl Room {
         if self.admits_small() { 0 } else { self.line.len() }
     }
 
+    /// The large tasks that wait.
+    pub fn line(&self) -> impl Iterator<Item = (usize, Needs)> {
+        self.line.iter().copied()
+    }
+
     /// How many slots the large runs take, besides one each.
     #[inline]
     pub fn extra_slots(&self) -> u32 {

@@ -122,6 +122,20 @@ pub const BANKS_PER_REFRESH: usize = 4;
 /// If a worker has shed nothing by now, it or another is asked again.
 pub const SHED_PATIENCE: Duration = Duration::from_millis(40);
 
+/// Tasks and idle slots are paired once both have waited for this long. Shedding is far quicker where it works at all, and
+/// the two would move tasks twice.
+pub const PAIRING_PATIENCE: Duration = Duration::from_millis(100);
+/// A worker that has been paired this lately depends on it, and is paired again as soon as a slot is idle.
+pub const PAIRING_LASTS: Duration = Duration::from_millis(500);
+/// An opening stands for this long, and its tasks are expected.
+pub const OPENING_LASTS: Duration = Duration::from_millis(200);
+/// So many other banks are told at each tick of the tasks that wait.
+pub const BANKS_PER_PAIRING: usize = 4;
+/// A worker counts its waiting tasks no more often than this, and waits so long besides for each task that it has. The
+/// count then takes under a thousandth of a core.
+pub const CENSUS_INTERVALS: (Duration, Duration) =
+    (Duration::from_millis(50), Duration::from_micros(10));
+
 /// For so long at first, no small task starts while a large one waits for room.
 pub const FIRST_RESERVATION: Duration = Duration::from_secs(1);
 

@@ -1,4 +1,4 @@
-//! How many tasks of each type wait at a bank, for those who decide how many workers to run.
+//! How many tasks of each type wait at a bank or on its workers, for those who decide how many workers to run.
 //!
 //! The types that every worker runs share a queue, which does not count them apart. Its tasks are divided
 //! among the types by a sample, so that a status takes no longer for a large frontier.
@@ -12,7 +12,7 @@ use super::queues::other_banks;
 use super::task_queue::TaskQueue;
 
 /// About so many tasks of each queue are looked at, but fewer if they would have more bytes than this.
-const SAMPLE: usize = 2048;
+pub(super) const SAMPLE: usize = 2048;
 const SAMPLE_BYTES: usize = 1 << 20;
 /// Each name costs a monitor a series, and clients can make up any number of them.
 const MAX_NAMES: usize = 200;
@@ -32,6 +32,10 @@ pub(crate) fn waiting_tasks(bank: &Bank) -> BTreeMap<String, u64> {
                 *counts.entry(name.unwrap_or_default()).or_default() += count;
             }
         }
+    }
+    for backlog in bank.identities.live.values().flat_map(|it| &it.backlogs) {
+        let name = names.get(&backlog.of.kind).copied();
+        *counts.entry(name.unwrap_or_default()).or_default() += f64::from(backlog.tasks);
     }
     let mut counts = Vec::from_iter(counts);
     counts.sort_by(|one, other| other.1.total_cmp(&one.1));

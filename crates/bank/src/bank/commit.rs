@@ -6,6 +6,7 @@ use allback_protocol::commit::{Commit, Flush, Hindrance, Part, Report};
 use allback_protocol::credential::Role;
 use allback_protocol::limits::{Limit, MAX_FLUSHES, shorten};
 use allback_protocol::loan::Claim;
+use allback_protocol::opening::MAX_LISTED;
 use allback_protocol::standing::FailedRun;
 use allback_protocol::summary::MAX_JOBS;
 use allback_protocol::task::Spawn;
@@ -84,6 +85,9 @@ impl Bank {
         if let Some(mut summary) = commit.summary.take() {
             summary.stocks.truncate(MAX_JOBS);
             identity.summary = (identity.commits, summary);
+        }
+        if let Some(backlogs) = commit.backlogs.take() {
+            identity.backlogs = backlogs.into_iter().take(MAX_LISTED).collect();
         }
         identity.reserved_ids = commit.reserved_ids;
         totals.commits += 1;

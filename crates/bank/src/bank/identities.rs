@@ -9,6 +9,7 @@ use allback_protocol::fleet::{self, Member};
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::loan::{Cleared, Epoch};
 use allback_protocol::message::Profile;
+use allback_protocol::opening::Backlog;
 use allback_protocol::summary::QueueSummary;
 use allback_protocol::task::Kind;
 use allback_protocol::{AccountId, JobId, TableId, TaskId, WorkerId, pool};
@@ -63,6 +64,9 @@ pub(crate) struct Identity {
     pub(super) is_draining: bool,
     /// What waited on it at the commit of this number.
     pub summary: (u64, QueueSummary),
+    /// The tasks on it that lack a slot, as it last said.
+    #[serde(default)]
+    pub backlogs: Vec<Backlog>,
     /// How many of its commits have been applied.
     pub commits: u64,
     /// The replies to its last commit, for as long as the receipt may have to be sent again.
@@ -202,6 +206,13 @@ impl Identities {
         self.live.values().filter(|it| it.profile.inbox.is_some()).map(|identity| identity.cleared)
     }
 
+    /// Whether any worker in good standing is here to stay, even if it has no slot to offer just now.
+    pub fn has_working(&self) -> bool {
+        let is_working =
+            |it: &Identity| it.absence.is_none() && !it.is_draining && !it.standing.is_doubted();
+        self.buckets.iter().flatten().any(|worker| is_working(&self.live[worker]))
+    }
+
     /// How many identities there have been.
     pub fn joined(&self) -> u32 {
         self.joined
@@ -260,6 +271,7 @@ impl Identities {
             profile,
             named: TaskTypes::default(),
             summary: Default::default(),
+            backlogs: Vec::new(),
             absence: None,
             is_draining: false,
             commits: 0,

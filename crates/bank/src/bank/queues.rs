@@ -165,7 +165,7 @@ impl Queues {
     }
 
     /// The queues that have one class each.
-    fn by_class(&self) -> impl Iterator<Item = (Class, ReadyQueue)> {
+    pub(super) fn by_class(&self) -> impl Iterator<Item = (Class, ReadyQueue)> {
         let by_kind = self.by_kind.iter().map(|(&kind, &tasks)| (kind.into(), tasks));
         by_kind.chain(self.large())
     }
@@ -178,6 +178,11 @@ impl Queues {
     /// How many tasks could be handed out now.
     pub fn ready(&self, parts: &JobParts, windows: &Windows) -> usize {
         self.runnable().map(|tasks| tasks.ready(parts, windows)).sum()
+    }
+
+    /// Whether any could, here or at another bank.
+    pub fn has_ready(&self, parts: &JobParts, windows: &Windows) -> bool {
+        self.in_place().any(|tasks| tasks.ready(parts, windows) > 0)
     }
 
     pub fn common(&self) -> ReadyQueue {

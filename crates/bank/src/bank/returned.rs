@@ -89,7 +89,10 @@ impl Bank {
                 self.place(place, Task { born: Origin::new(worker, true), ..task })
             }
             Cause::Shed(place) => self.place(place, task),
-            Cause::GivenUp => self.place_here(Place::Anywhere, task),
+            Cause::GivenUp => match self.openings.place_for(&task, worker) {
+                Place::Anywhere => self.place_here(Place::Anywhere, task),
+                place => self.place(place, task),
+            },
             Cause::Failed(site, run, cost) => self.retry(site, task, *run, cost),
             Cause::Orphaned => self.requeue(task),
         }

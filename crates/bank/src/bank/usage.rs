@@ -80,6 +80,7 @@ impl Bank {
             clock: _,
             standings: _,
             draws: _,
+            openings: _,
         } = self;
         self.frontier().bytes()
             + identities

@@ -12,6 +12,7 @@ use allback_protocol::standing::Sort;
 use allback_protocol::tables::{Condition, FromCatalog, Usage};
 use allback_protocol::window::{self, WindowNews};
 use allback_protocol::{TaskId, WorkerId};
+use allback_sched::pairing::SlotWatch;
 
 use super::briefings::Briefed;
 use super::cancellations::Watcher;
@@ -53,6 +54,7 @@ pub(super) struct Attendance {
     pub usage: Usage,
     /// How many tasks it was asked to shed, and until when they are expected.
     pub shedding: (u32, Time),
+    pub slots: SlotWatch,
     /// The commit whose summary was last looked at.
     pub mixed_at: u64,
     /// When it was last sent a receipt.

@@ -41,16 +41,23 @@ impl Leader {
         let (waiting, common) =
             (queues.small().map(|it| light(it.1)).sum(), light(queues.common()));
         let ready = queues.ready(parts, windows) as u64;
-        let mut survey = Survey::new(workers, ready.saturating_sub(waiting), self.loads(now));
+        let is_passed_over =
+            |id| self.workers.get(&id).is_some_and(|it| it.slots.is_passed_over(now));
+        let mut survey =
+            Survey::new(workers, ready.saturating_sub(waiting), self.loads(now), is_passed_over);
         self.peers.keep_wanted(&state.bank, &mut survey.excess, now);
         self.balance.idle = survey.idle;
         survey.load.widest = state.bank.identities.most_free_slots();
+        survey.load.is_seeking = self.pairing.is_seeking;
         let owed = self.owe_other_banks(state, &survey, now);
         if self.loads(now).any(|load| load.has_light_jobs) {
             self.reserves.expect_light_jobs();
         }
         let has_light_jobs = self.reserves.have_had_light_jobs(now);
-        let told = self.tell_load(Load { has_light_jobs, ..survey.load }, now);
+        // Abandoned runs may have every slot for a moment. If the bank then passed for one without workers, it would
+        // lose its sticky keys.
+        let width = survey.load.width.max(state.bank.identities.has_working().into());
+        let told = self.tell_load(Load { has_light_jobs, width, ..survey.load }, now);
         let queued =
             state.bank.queues.common().ready(&state.bank.parts, &state.bank.windows) as u64;
         let short = (survey.lack + owed).saturating_sub(queued.saturating_sub(common));

@@ -18,6 +18,7 @@ use super::duplicate_disks::{DuplicateDisks, KnownWorkers};
 use super::lookups::Lookups;
 use super::news::Feeds;
 use super::outgrown::Outgrown;
+use super::pairing::{Pairer, Pairing};
 use super::peer::Peers;
 use super::planner::Planner;
 use super::proposals::Proposals;
@@ -38,6 +39,7 @@ pub(super) struct Leader {
     pub doubted_roll_call: Option<u64>,
     pub absence: super::absence::Absence,
     pub balance: Rebalancing,
+    pub pairing: Pairing,
     pub reserves: super::reserve::Reserves,
     pub feeds: Feeds,
     pub cancellations: RecentCancellations,
@@ -90,6 +92,11 @@ impl Leader {
     ) -> (&'a mut DuplicateDisks, KnownWorkers<'a>, &'a mut Proposals) {
         let Leader { duplicate_disks, workers, peers, disk_lists, proposals, .. } = self;
         (duplicate_disks, KnownWorkers { state, workers, peers, disk_lists }, proposals)
+    }
+
+    pub fn pairer(&mut self) -> Pairer<'_> {
+        let Leader { pairing, workers, peers, proposals, .. } = self;
+        Pairer { pairing, workers, peers, proposals }
     }
 
     /// Whether batches are held back, both ways.

@@ -32,6 +32,7 @@ mod mixing;
 mod news;
 mod outgrown;
 mod paces;
+mod pairing;
 mod peer;
 mod peers;
 mod planner;

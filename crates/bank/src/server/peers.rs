@@ -77,6 +77,8 @@ impl Leader {
             }
             ToBank::Load(load) => self.handle_load(state, from, load, now),
             ToBank::Summaries(mut summaries) => self.grant_wishes(state, &mut summaries),
+            ToBank::Waiting(tasks) => self.pairer().handle_waiting(state, from, &tasks, now),
+            ToBank::Openings(openings) => self.pairer().handle_openings(state, openings),
             ToBank::Strays { some, of } => self.peers.handle_strays(state, from, some, of, now),
             ToBank::SendStrays { wanted, bytes } => {
                 self.proposals.push(&Command::SendStrays { to: from, wanted, bytes })

@@ -39,6 +39,7 @@ impl Leader {
             cancellations: Default::default(),
             readers: Readers::default(),
             absences: Default::default(),
+            pairing: Default::default(),
             counting: Default::default(),
             reports: Default::default(),
             planner: Planner::default(),
@@ -196,6 +197,7 @@ impl Leader {
             self.relocate_workers(state, now);
             self.reserves.handle_tick();
             self.mix(state, now);
+            self.pairer().handle_tick(state, now);
             self.peers.offer_strays(state, now);
             self.find_vacancy(state, now);
             self.workers.move_large_tasks(state);

@@ -59,12 +59,30 @@ fn a_gauge_divides_the_waiting_tasks_among_their_types_whose_names_stay_text() {
         let (runts, others) = (gauge(Runt::NAME), gauge(Do::NAME));
         let surplus = total(&client, |bank| bank.tasks_surplus) as f64 - 5.0;
         surplus > 20_000.0
-            && (runts + others - surplus).abs() <= 2.0
-            && (0.2..0.3).contains(&(runts / surplus))
+            && (runts + others - 39_998.0).abs() <= 2.0
+            && (0.2..0.3).contains(&(runts / 39_998.0))
     });
     gate.open();
     job.cancel().unwrap();
     eventually("none is left", || gauge(Runt::NAME) == 0.0);
+}
+
+#[test]
+fn the_gauge_counts_the_few_long_tasks_that_wait_on_workers() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 2 --workers 3 --slots 4");
+    let (client, gate) = (up.client(), Gate::new(&turn, "gate"));
+    let waiting = || {
+        let metrics =
+            run(Command::new("curl").args(["-s", &format!("{}metrics", up.status_page())]));
+        let series = metrics.stdout.lines().filter(|it| it.starts_with("allback_tasks_waiting{"));
+        series.map(|it| it.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum::<f64>()
+    };
+    let job = client.submit("litter", &Litter(30, gate.clone())).unwrap();
+    eventually("twelve run, and the rest are counted", || waiting() == 18.0);
+    gate.open();
+    job.wait().unwrap();
+    eventually("none is left", || waiting() == 0.0);
 }
 
 #[test]

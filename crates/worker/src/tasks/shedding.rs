@@ -14,8 +14,8 @@ use crate::Call;
 /// So many readers are passed over in search of tasks to shed. A queue with more has little else.
 const MAX_PASSED_OVER: usize = 64;
 
-/// A task that has been shed so often, and has always come back, stays. It loses its place in the queue each time, and
-/// so is the next to be shed, while no other worker may have room for it either.
+/// A task that has been shed so often, and has always come back, stays until the bank [names](Tasks::fill) an idle slot. It
+/// loses its place in the queue each time, and so is the next to be shed, while no other worker may have room for it either.
 const MOST_SHEDS: usize = 3;
 const REMEMBERED_SHEDS: usize = 64;
 
@@ -72,12 +72,9 @@ impl Shedding<'_> {
             && kept.len() < MAX_PASSED_OVER
             && let Some(at) = self.tasks.queue.pop_last()
         {
-            let (is_tied, task) = (self.tasks.is_tied(at), &mut self.tasks.held[at]);
-            // Even one whose type seldom reads has followed its table, and would only miss it again.
-            if is_tied
-                || task.is_sticky
-                || task.is_reader && self.tasks.read_stats.is_read_here(&task.call.tables)
-            {
+            let (is_tied, reads_here) = (self.tasks.is_tied(at), self.tasks.reads_here(at));
+            let task = &mut self.tasks.held[at];
+            if reads_here || task.is_sticky {
                 tied = tied.or(is_tied.then_some(task.call.label));
                 kept.push(at);
                 continue;

@@ -6,7 +6,7 @@ use allback_protocol::summary::QueueSummary;
 use allback_sched::tuning::{MAX_SUMMARY_DEPTH, SUMMARY_INTERVAL};
 use allback_sched::{News, Shed};
 
-use super::{Event, KeptSlots, Outcome, Stage, Told, Worker, reserve};
+use super::{Event, KeptSlots, Outcome, Stage, Told, Worker, backlog, reserve};
 
 use crate::ticket::Ticket;
 
@@ -130,6 +130,7 @@ impl Committer<'_> {
         self.worker.tasks.shedding().shed_shut();
         self.worker.readers().poll_takers(now);
         self.worker.tasks.shedding().spill(commit.demand);
+        commit.backlogs = backlog::take_news(self.worker, now);
         let Commit { demand, cleared, reserved_ids, .. } = commit;
         let kept = KeptSlots::of(self.worker).all();
         self.worker.told = Told { demand, kept, load: self.worker.load(), reserved_ids, cleared };

@@ -97,6 +97,7 @@ impl Worker {
                 self.tasks.shedding().pass(pass);
                 self.summary_at = now;
             }
+            Some(FromBank::Fill(opening)) => super::backlog::fill(self, opening, now),
             Some(FromBank::Recall(labels)) => {
                 labels.iter().for_each(|it| self.tasks.shedding().recall(it))
             }

@@ -1,6 +1,7 @@
 //! One identity's state, and what it can ask of its bank.
 
 mod ahead;
+mod backlog;
 mod bank_link;
 mod checkpoints;
 mod commits;
@@ -106,6 +107,7 @@ pub struct Worker {
     /// How many tasks its bank has asked it to keep, if it has yet to shed the others.
     keep: Option<u32>,
     summary_at: Time,
+    census: backlog::Census,
     sweep_at: Time,
     can_drop: bool,
     /// Whether the bank has sent tasks from its ready queue since the last commit, and so may have more.
@@ -240,6 +242,7 @@ impl Worker {
                 cleared: Cleared::default(),
             },
             summary_at: Time::ZERO,
+            census: Default::default(),
             sweep_at: Time::ZERO,
             can_drop: false,
             was_fed: false,
