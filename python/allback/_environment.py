@@ -71,6 +71,8 @@ def guard(
 
     A plan up to 7 has the `others`: the commands that its client's `PATH` has made other programs.
     """
+    # The worker gives each process its own.
+    clients = {name: digest for name, digest in clients.items() if name != "TMPDIR"}
     data: dict[bytes, bytes] = os.environ._data  # type: ignore[attr-defined]
     differing = {
         name: data.get(os.fsencode(name))

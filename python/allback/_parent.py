@@ -43,6 +43,8 @@ def serve() -> list[str]:
     for number, stream in enumerate(streams):
         os.dup2(stream, number)
         os.close(stream)
+    if temporary := request.get("temporary"):
+        _use_temporary_folder(os.fsdecode(bytes(temporary)))
     return [os.fsdecode(bytes(word)) for word in request["fork"]]
 
 
@@ -54,6 +56,14 @@ def is_fit_to_fork() -> bool:
     compiled = {name.partition(".")[0] for name, it in files.items() if str(it).endswith(".so")}
     is_alone = len(os.listdir("/proc/self/task")) == 1
     return is_alone and compiled <= {*sys.stdlib_module_names, "allback"}
+
+
+def _use_temporary_folder(folder: str) -> None:
+    """A `sitecustomize` may have had `tempfile` remember the parent's."""
+    tempfile = sys.modules.get("tempfile")
+    if tempfile and tempfile.tempdir == os.environ.get("TMPDIR"):
+        vars(tempfile)["tempdir"] = None
+    os.environ["TMPDIR"] = folder
 
 
 def _line(worker: socket.socket) -> bytes:

@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::{self, Command, ExitStatus};
 use std::sync::Arc;
 use std::thread;
@@ -35,11 +36,12 @@ impl Child {
     pub fn spawn(
         launch: &Launch,
         slots: u32,
+        temporary: Option<&Path>,
         [input, output, stderr]: [OwnedFd; 3],
     ) -> io::Result<Child> {
         let mut prover = Command::new(&launch.command[0]);
         prover.args(&launch.command[1..]).envs(launch.variables.clone()).stderr(stderr);
-        prover.stdin(input).stdout(output);
+        prover.stdin(input).stdout(output).envs(temporary.map(|it| ("TMPDIR", it)));
         // Otherwise OpenMP, OpenBLAS and MKL start a thread for each of the machine's cores, in every slot.
         if std::env::var_os("OMP_NUM_THREADS").is_none() {
             prover.env("OMP_NUM_THREADS", (slots * launch.cores_per_slot).to_string());

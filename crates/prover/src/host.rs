@@ -316,6 +316,7 @@ impl Host {
         self.mended.tidy(UNUSED_FOR);
         let places = self.places.lock().clone();
         places.iter().for_each(|it| Scratch::remove_left_over(it));
+        crate::temporary::remove_left_over();
     }
 }
 

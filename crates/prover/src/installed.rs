@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 use crate::message::Types;
 use crate::process::{Launch, Process};
 use crate::python::starts::Starts;
-use crate::{Error, run};
+use crate::scratch::Scratch;
+use crate::{Error, run, temporary};
 
 const TIDY_EVERY: Duration = Duration::from_secs(2);
 
@@ -25,6 +26,7 @@ struct Installed {
 
 /// Starts a prover, and gives `worker` its task types. That prover ends with the calling thread.
 pub(crate) fn add(mut worker: Worker, launch: Launch, starts: Starts) -> Result<Worker, Error> {
+    Scratch::remove_at_exit();
     let first = Process::start(&launch, None)?;
     let earlier = first.earlier_types.clone();
     let (types, idle) = (first.types.clone(), Mutex::new(vec![(None, first)]));
@@ -78,8 +80,10 @@ impl Installed {
     }
 
     fn tidy(&self) {
-        let spent = Vec::from_iter(self.idle.lock().extract_if(.., |it| it.1.is_due_to_end()));
+        let ends = |it: &mut (_, Process)| it.1.is_due_to_end() || it.1.has_exited();
+        let spent = Vec::from_iter(self.idle.lock().extract_if(.., ends));
         drop(spent);
         self.idle.lock().iter_mut().for_each(|(_, process)| _ = process.tidy());
+        temporary::remove_left_over();
     }
 }

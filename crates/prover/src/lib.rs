@@ -57,6 +57,7 @@ mod saved;
 mod scratch;
 mod stand_in;
 mod stderr;
+mod temporary;
 mod turns;
 mod watch;
 mod watcher;

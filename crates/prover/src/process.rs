@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::ExitStatusExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 use std::sync::{Arc, Once};
 use std::thread;
@@ -32,10 +32,11 @@ use crate::pipeline::Pipeline;
 use crate::python::parent::Parent;
 use crate::python::serve::Link;
 use crate::python::wire::GREETING;
+use crate::scratch::Scratch;
 use crate::stand_in::StandIn;
 use crate::stderr::Stderr;
 use crate::watch::{Watch, Witness};
-use crate::{Error, Killer, family};
+use crate::{Error, Killer, family, temporary};
 
 /// How often a task that waits on its prover looks whether it is still wanted.
 const POLL: Duration = Duration::from_millis(100);
@@ -105,6 +106,8 @@ pub(crate) struct Process {
     stand_ins: Vec<StandIn>,
     /// Where its relative paths start.
     pub folder: PathBuf,
+    /// Its `$TMPDIR`.
+    temporary: Option<Scratch>,
     witness: Option<Witness>,
     /// Whether it has said anything about its task.
     pub has_spoken: bool,
@@ -124,6 +127,11 @@ pub(crate) type IsCancelled<'a> = &'a dyn Fn() -> bool;
 impl Process {
     pub fn pid(&self) -> u32 {
         self.child.pid
+    }
+
+    /// The folder for files that are to go with it.
+    pub fn temporary_folder(&self) -> PathBuf {
+        self.temporary.as_ref().map_or_else(std::env::temp_dir, |it| it.path().into())
     }
 
     /// Whether it is killed once its tasks together have used some amount of memory or processor time.
@@ -154,9 +162,9 @@ impl Process {
     /// the calling thread.
     pub fn start(launch: &Launch, task: Option<(&Context, &str)>) -> Result<Process, Error> {
         let slots = task.map_or(1, |(cx, _)| cx.slots());
-        let process = Process::connect(launch, slots, |streams, stderr| {
+        let process = Process::connect(launch, slots, |streams, temporary, stderr| {
             task.inspect(|(cx, name)| stderr.attribute_to(name, cx));
-            Child::spawn(launch, slots, streams).map_err(|cause| launch.cannot(cause))
+            Child::spawn(launch, slots, temporary, streams).map_err(|cause| launch.cannot(cause))
         })?;
         Process::greeted(process, launch, task.map(|it| it.0))
     }
@@ -169,9 +177,9 @@ impl Process {
         task: &str,
     ) -> Result<Process, Error> {
         let folder = launch.folder.clone().unwrap_or_default();
-        let process = Process::connect(launch, cx.slots(), |streams, stderr| {
+        let process = Process::connect(launch, cx.slots(), |streams, temporary, stderr| {
             stderr.attribute_to(task, cx);
-            let pid = parent.fork(&folder, &launch.command[1..], streams, cx)?;
+            let pid = parent.fork(&folder, temporary, &launch.command[1..], streams, cx)?;
             Ok(Child::forked(parent, pid))
         })?;
         // Otherwise the memory that its imports take would be no task's.
@@ -348,16 +356,16 @@ impl Process {
 
     /// Starts one without waiting for its first line. It ends with the calling thread.
     pub fn spawn(launch: &Launch, slots: u32) -> Result<Process, Error> {
-        Process::connect(launch, slots, |streams, _| {
-            Child::spawn(launch, slots, streams).map_err(|cause| launch.cannot(cause))
+        Process::connect(launch, slots, |streams, temporary, _| {
+            Child::spawn(launch, slots, temporary, streams).map_err(|cause| launch.cannot(cause))
         })
     }
 
-    /// Makes the standard streams, with which `start` then starts it.
+    /// Makes the standard streams and the temporary folder, with which `start` then starts it.
     fn connect(
         launch: &Launch,
         slots: u32,
-        start: impl FnOnce([OwnedFd; 3], &mut Stderr) -> Result<Child, Error>,
+        start: impl FnOnce([OwnedFd; 3], Option<&Path>, &mut Stderr) -> Result<Child, Error>,
     ) -> Result<Process, Error> {
         let cannot = |cause| launch.cannot(cause);
         let (input, their_input) = UnixStream::pair().map_err(cannot)?;
@@ -366,7 +374,8 @@ impl Process {
         let (mut stderr, their_stderr) = Stderr::listen().map_err(cannot)?;
         let streams = [their_input.into(), their_output.into(), their_stderr.into()];
         let witness = launch.watch.as_ref().map(Witness::from_now_on);
-        let child = start(streams, &mut stderr)?;
+        let temporary = temporary::folder();
+        let child = start(streams, temporary.as_ref().map(Scratch::path), &mut stderr)?;
         let (output, looked_at) = (BufReader::new(output), Instant::now());
         Ok(Process {
             child,
@@ -387,6 +396,7 @@ impl Process {
             lent: Vec::new(),
             stand_ins: Vec::new(),
             folder: launch.folder.clone().unwrap_or_default(),
+            temporary,
             witness,
             has_spoken: false,
             spent_at: None,

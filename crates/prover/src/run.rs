@@ -3,10 +3,10 @@
 use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::fs::{self, Permissions};
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::{env, io};
 
 use allback::{Context, DynamicTask, Mapped, Prioritized, TableBytes, TableRef};
 use ciborium::Value;
@@ -253,7 +253,7 @@ impl Conversation<'_> {
             None => {
                 // A program's folder is removed even if this worker is killed.
                 let beside_files = self.program.and(self.process.folder.parent());
-                let folder = beside_files.map_or_else(env::temp_dir, PathBuf::from);
+                let folder = beside_files.map_or_else(|| self.process.temporary_folder(), PathBuf::from);
                 self.copy(index, &bytes, &folder).map_err(|cause| {
                     cx.excuse();
                     Error::Unpack { folder, cause }

@@ -169,10 +169,11 @@ fn open_folder(path: &Path) -> io::Result<File> {
     File::options().read(true).custom_flags(libc::O_DIRECTORY | libc::O_NOFOLLOW).open(path)
 }
 
-/// Removes the copies of programs that no worker of this machine has. It is for whoever has killed its workers, and
+/// Removes the copies of programs and the temporary files that no worker of this machine has. It is for whoever has killed its workers, and
 /// starts no more that would do so.
 pub fn remove_unused_copies() {
     [crate::copy::place(), WIRES.into()].iter().for_each(|it| remove_unused(it, Duration::ZERO));
+    crate::temporary::remove_left_over();
 }
 
 fn remove_unused(place: &Path, least_age: Duration) {
@@ -183,7 +184,7 @@ fn remove_unused(place: &Path, least_age: Duration) {
     }
 }
 
-fn remove_if_left_over(path: &Path, least_age: Duration) -> io::Result<()> {
+pub(crate) fn remove_if_left_over(path: &Path, least_age: Duration) -> io::Result<()> {
     let held = Held { path: path.into(), lock: open_folder(path)? };
     let is_old = held.lock.metadata()?.modified()?.elapsed().is_ok_and(|age| age > least_age);
     if is_old && held.is_users() && held.lock.try_lock().is_ok() {

@@ -106,6 +106,7 @@ impl Parent {
     pub fn fork(
         &self,
         folder: &Path,
+        temporary: Option<&Path>,
         modules: &[OsString],
         streams: [OwnedFd; 3],
         cx: &Context,
@@ -128,7 +129,8 @@ impl Parent {
         }
         let words = [folder.as_os_str()].into_iter().chain(modules.iter().map(|it| &**it));
         let words = Vec::from_iter(words.map(|it| it.as_encoded_bytes()));
-        let answer = talk.ask(serde_json::json!({ "fork": words }), &streams)?;
+        let temporary = temporary.map(|it| it.as_os_str().as_encoded_bytes());
+        let answer = talk.ask(serde_json::json!({ "fork": words, "temporary": temporary }), &streams)?;
         u32::try_from(answer).map_err(|_| Error::Start {
             program: "python".into(),
             cause: std::io::Error::from_raw_os_error(-answer),
