@@ -256,6 +256,8 @@ class Context(Tables):
         cancelled leaves its changes here, so never skip work because it is marked here as seen.
         The safe way is `spawn_once`.
         """
+        if not _kept:
+            self._native.note_keeping()
         return _kept
 
     @property

@@ -87,6 +87,11 @@ impl Context {
         self.tell(py, Method::Stay)
     }
 
+    /// `cx.kept` also works after its task, and in a forked child.
+    fn note_keeping(&self, py: Python) {
+        _ = self.tell(py, Method::Keeping);
+    }
+
     fn cancel_scope(&self, py: Python) -> PyResult<()> {
         self.ask(py, Method::CancelScope)
     }

@@ -38,6 +38,7 @@ mod child;
 mod copy;
 mod family;
 mod gather;
+mod grace;
 mod host;
 mod installed;
 mod links;

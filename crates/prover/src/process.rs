@@ -27,6 +27,7 @@ use rustix::net::{
 };
 
 use crate::child::Child;
+use crate::grace::Warmth;
 use crate::message::{self, Problem, Types};
 use crate::pipeline::Pipeline;
 use crate::python::parent::Parent;
@@ -96,6 +97,7 @@ pub(crate) struct Process {
     pub earlier_types: Vec<(String, String)>,
     /// How long it took to greet.
     pub start_took: Duration,
+    pub warmth: Warmth,
     /// It runs only tasks of so many slots, since its libraries have chosen their threads by that.
     pub slots: u32,
     /// The tables that it keeps for its next task.
@@ -217,6 +219,7 @@ impl Process {
                     false => breach(&line, problem),
                 })?;
         }
+        process.warmth = Warmth::new(process.pid(), began.elapsed());
         Ok(process)
     }
 
@@ -391,6 +394,7 @@ impl Process {
             stderr,
             types: Types::new(),
             start_took: Duration::ZERO,
+            warmth: Warmth::default(),
             slots,
             kept: Vec::new(),
             lent: Vec::new(),

@@ -12,6 +12,7 @@ use allback::{Context, DynamicTask, Mapped, Prioritized, TableBytes, TableRef};
 use ciborium::Value;
 use tempfile::TempDir;
 
+use crate::grace::Grace;
 use crate::mending::Lineage;
 use crate::message::{self, Child, Given, Message};
 use crate::output::{Body, Output};
@@ -50,11 +51,16 @@ pub(crate) fn in_prover(
         };
         cx.runs_in(process.pid());
         let Some(_watched) = process.watch_mappings() else { continue };
-        return match converse(&mut process, task, program, cx) {
-            result @ (Ok(())
-            | Err(Error::Reported(_) | Error::UnknownType(_) | Error::Misfit(_))) => {
-                (result, Some(process))
-            }
+        let warmth = std::mem::take(&mut process.warmth);
+        let mut grace = Grace::new(&starts.habits, &task.name, warmth, program.is_some());
+        let result = converse(&mut process, task, program, &mut grace, cx);
+        let is_spared = matches!(
+            result,
+            Ok(()) | Err(Error::Reported(_) | Error::UnknownType(_) | Error::Misfit(_))
+        );
+        process.warmth = grace.end(process.pid(), is_spared);
+        return match result {
+            result if is_spared => (result, Some(process)),
             // An earlier task may be the cause. If this one is, it will do the same to a new prover.
             Err(error @ (Error::Ended { .. } | Error::Protocol { .. }))
                 if !is_new && !process.has_spoken && !cx.is_cancelled() =>
@@ -70,10 +76,7 @@ pub(crate) fn in_prover(
                 (Err(error), None)
             }
             Err(Error::OutOfMemory(_)) if cx.exceed_limit() => (Ok(()), None),
-            Err(error) => {
-                error.excuse(cx);
-                (Err(error), None)
-            }
+            result => (result.inspect_err(|error| error.excuse(cx)), None),
         };
     }
 }
@@ -82,6 +85,7 @@ fn converse(
     process: &mut Process,
     task: &DynamicTask,
     program: Option<&Lineage>,
+    grace: &mut Grace,
     cx: &mut Context,
 ) -> Result<(), Error> {
     mending::ensure_fit(task, &process.types)?;
@@ -96,7 +100,7 @@ fn converse(
     }
     process.stderr.attribute_to(&task.name, cx);
     if let Some(mut link) = process.link.take() {
-        let result = link.run(process, task, program, cx);
+        let result = link.run(process, task, program, grace, cx);
         process.link = Some(link);
         return result;
     }
@@ -105,9 +109,9 @@ fn converse(
     }
     let words = format!("{} {} : ", task.name, task.tables.len());
     let arguments = own_folder::put_in(&process.folder, &task.arguments);
-    process.give_task(&[words.as_bytes(), &arguments], &|| cx.is_cancelled())?;
+    process.give_task(&[words.as_bytes(), &arguments], &|| grace.is_over(cx))?;
     let tables = task.tables.iter().cloned().chain(process.kept.drain(..)).map(Some).collect();
-    let mut talk = Conversation { process, program, tables, mapped: HashMap::new(), copies: None };
+    let mut talk = Conversation { process, program, grace, tables, mapped: HashMap::new(), copies: None };
     let result = talk.obey(cx, 0);
     talk.process.keep_if_mapped(talk.mapped.into_values().filter_map(|(_, _, stand_in)| stand_in));
     result
@@ -116,6 +120,7 @@ fn converse(
 struct Conversation<'a> {
     process: &'a mut Process,
     program: Option<&'a Lineage>,
+    grace: &'a Grace<'a>,
     /// The prover names tables by their index here. One that it has dropped leaves a gap.
     tables: Vec<Option<TableRef>>,
     /// By the same index, each with the path that the prover was given. That lasts for as long as it is mapped.
@@ -129,7 +134,7 @@ impl Conversation<'_> {
     /// Until the end of the innermost of `nesting` open scopes, or else of the task.
     fn obey(&mut self, cx: &mut Context, nesting: u32) -> Result<(), Error> {
         loop {
-            let mut line = self.process.hear(&|| cx.is_cancelled())?;
+            let mut line = self.process.hear(&|| self.grace.is_over(cx))?;
             if self.program.is_some() {
                 line = own_folder::take_out(&self.process.folder, line);
             }
@@ -191,7 +196,7 @@ impl Conversation<'_> {
                 Message::Put(len, inner) => {
                     cx.check_table_len(len)?;
                     let mut writer = cx.writer();
-                    self.process.hear_bytes(len, &mut writer, &|| cx.is_cancelled())?;
+                    self.process.hear_bytes(len, &mut writer, &|| self.grace.is_over(cx))?;
                     self.put(cx, writer.into(), &self.choose(&line, &inner)?)?;
                 }
                 Message::PutFile(path, inner) => {
@@ -357,7 +362,7 @@ impl Conversation<'_> {
     }
 
     fn answer(&mut self, cx: &Context, parts: &[&[u8]]) -> Result<(), Error> {
-        self.process.say(parts, &|| cx.is_cancelled())
+        self.process.say(parts, &|| self.grace.is_over(cx))
     }
 }
 

@@ -82,6 +82,13 @@ impl Stopwatch {
         self.runs.insert(at, Timed::Abandoned(self.awake + grace));
     }
 
+    /// An abandoned run is waited for on purpose, so the time until now does not make it stuck.
+    pub fn linger(&mut self, at: usize) {
+        if let Some(Timed::Abandoned(since)) = self.runs.get_mut(&at) {
+            *since = self.awake.max(*since);
+        }
+    }
+
     /// Some run is over.
     #[inline]
     pub fn stop(&mut self, at: usize) {

@@ -75,6 +75,14 @@ impl Context {
         true
     }
 
+    /// Whether this abandoned run may go on for a moment, to spare the process that it [runs in](Context::runs_in).
+    /// It is not taken to be stuck for as long as it keeps asking, so the caller must set an end to that.
+    #[doc(hidden)]
+    pub fn linger(&self, serves_one_job: bool) -> bool {
+        !self.identity.has_ended()
+            && self.with_own_run(|worker, run, _| worker.time_limits().linger(run, serves_one_job))
+    }
+
     /// Waits for the runtime, which does not count toward the run's limit.
     pub(super) fn off_the_clock<T>(&mut self, wait: impl FnOnce(&mut Context) -> T) -> T {
         if !self.spending.has_limit {

@@ -18,20 +18,20 @@ use super::wire::{
     Call, Child, Closing, Exception, FOREIGN, Fault, Given, Method, Notice, Number, Output,
     Request, Source, Table, Task, complete,
 };
+use crate::grace::Grace;
 use crate::mending::Lineage;
 use crate::process::{IsCancelled, Process, breach};
 use crate::{Error, mending, program};
 
 /// How often the worker looks at a process that has not rung. That is how it hears of what a busy task has dropped.
 const POLL: Duration = Duration::from_millis(25);
-/// A cancelled task is waited for as long as a new process would take to start, within these bounds. After
-/// `--stop-timeout` the whole worker would restart.
-const GRACE: Range<Duration> = Duration::from_millis(100)..Duration::from_secs(1);
+/// A cancelled task has as long to notice that as its process took to start, within these bounds, whatever its [`Grace`].
+const NOTICE: Range<Duration> = Duration::from_millis(100)..Duration::from_secs(1);
 
 pub(crate) struct Link {
     end: End,
     /// How long a task that is cancelled has to return, which spares its process.
-    grace: Duration,
+    notice: Duration,
     held: Held,
 }
 
@@ -55,12 +55,12 @@ impl Link {
         let end =
             End::create().and_then(|(end, file)| process.send_files(&[file.as_fd()]).map(|()| end));
         let end = end.map_err(|cause| Error::Unfit(cause.to_string()))?;
-        let mut link = Link { end, grace: Duration::ZERO, held: Held::default() };
+        let mut link = Link { end, notice: Duration::ZERO, held: Held::default() };
         loop {
             match link.hear(process, is_cancelled)? {
                 None => {}
                 Some(Request::Ready(types)) => {
-                    link.grace = started.elapsed().clamp(GRACE.start, GRACE.end);
+                    link.notice = started.elapsed().clamp(NOTICE.start, NOTICE.end);
                     return Ok((link, types));
                 }
                 Some(_) => return Err(garbled()),
@@ -74,6 +74,7 @@ impl Link {
         process: &mut Process,
         task: &DynamicTask,
         program: Option<&Lineage>,
+        grace: &mut Grace,
         cx: &mut Context,
     ) -> Result<(), Error> {
         let tables = self.held.lend_all(task.tables.iter().cloned());
@@ -81,7 +82,7 @@ impl Link {
         let (depth, slots) = (cx.depth(), cx.slots());
         self.notify(&Notice::Task(Task { name, arguments, tables, depth, slots }));
         process.has_spoken = false;
-        let result = self.obey(process, program, cx);
+        let result = self.obey(process, program, grace, cx);
         // A process that has taken its task has begun on it, so a crash is that task's.
         process.has_spoken |= result.is_err() && self.end.is_all_taken();
         result
@@ -98,6 +99,7 @@ impl Link {
         &mut self,
         process: &mut Process,
         program: Option<&Lineage>,
+        grace: &mut Grace,
         cx: &mut Context,
     ) -> Result<(), Error> {
         let (mut looked_at, mut is_cancelled) = (Instant::now(), false);
@@ -113,6 +115,7 @@ impl Link {
             match request {
                 None => {}
                 Some(Request::Tell(Method::Stay)) => must_stay = true,
+                Some(Request::Tell(Method::Keeping)) => grace.note_keeping(),
                 Some(Request::Tell(method)) => _ = calls.make(method, cx)?,
                 Some(Request::Ask(method)) => {
                     let answer =
@@ -128,7 +131,7 @@ impl Link {
                 }
                 Some(_) => return Err(garbled()),
             }
-            if is_cancelled && looked_at.elapsed() >= self.grace {
+            if is_cancelled && grace.is_over(cx) && looked_at.elapsed() >= self.notice {
                 return Err(allback::Error::Cancelled.into());
             }
             if !is_cancelled && looked_at.elapsed() >= POLL {
@@ -236,7 +239,7 @@ impl Calls<'_> {
             Method::OnFailure(call) => cx.on_failure_at(place(&call), &self.task(call)?)?,
             Method::Checkpoint(rest) => cx.checkpoint(&self.task(rest)?)?,
             Method::Excuse => cx.excuse(),
-            Method::Stay => {}
+            Method::Stay | Method::Keeping => {}
             Method::CancelScope => cx.cancel_scope()?,
             Method::Flush(name) => cx.flush(name)?,
             Method::Emit(body, tables) => cx.emit(&Output(body, held.tables(&tables)?))?,
@@ -326,10 +329,10 @@ impl Calls<'_> {
 
 /// The others count for nothing unless the run succeeds. They are frequent, and so are spared two system calls.
 fn may_outlast_a_failure(request: &Request) -> bool {
-    use Method::{Add, Emit, Max, Spawn};
+    use Method::{Add, Emit, Keeping, Max, Spawn};
     !matches!(
         request,
-        Request::Tell(Spawn(_) | Emit(..) | Add(..) | Max(..)) | Request::Done(Some(_))
+        Request::Tell(Spawn(_) | Emit(..) | Add(..) | Max(..) | Keeping) | Request::Done(Some(_))
     )
 }
 

@@ -8,6 +8,7 @@ use allback::{Context, WorkerOptions};
 use parking_lot::{Condvar, Mutex};
 
 use crate::Error;
+use crate::grace::Habits;
 use crate::process::Process;
 
 /// How often a task that waits looks for a process that has become idle.
@@ -16,6 +17,8 @@ const POLL: Duration = Duration::from_millis(20);
 pub(crate) struct Starts {
     free: Mutex<u32>,
     freed: Condvar,
+    /// They tell whether to wait for an abandoned run, or to start another process.
+    pub habits: Habits,
 }
 
 /// The right to start one process.
@@ -23,7 +26,7 @@ pub(crate) struct Turn<'a>(&'a Starts);
 
 impl Starts {
     pub fn at_once(most: u32) -> Starts {
-        Starts { free: Mutex::new(most), freed: Condvar::new() }
+        Starts { free: Mutex::new(most), freed: Condvar::new(), habits: Habits::default() }
     }
 
     /// How many Pythons may start at once on a worker with these options.

@@ -31,6 +31,8 @@ pub(crate) struct Failure {
     pub keeps_failing: bool,
     /// Whether its run was abandoned for being late.
     pub was_late: bool,
+    /// Whether its whole job was dropped while it ran.
+    pub has_job_ended: bool,
     /// Whether its run has heard that it is to end at its next checkpoint.
     pub was_told_to_leave: bool,
 }

@@ -117,6 +117,7 @@ impl Stopping<'_> {
             .collect::<Vec<_>>()
         {
             let task = &mut self.tasks.held[at];
+            task.failure.has_job_ended |= cancelled.binary_search(&task.call.label.job).is_ok();
             if task.state == State::Abandoned {
                 self.tasks.orphans.remove(&at);
                 continue;

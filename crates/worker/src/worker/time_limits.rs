@@ -76,6 +76,17 @@ impl TimeLimits<'_> {
         self.worker.tasks.stopwatch.instead(run.0)
     }
 
+    /// Whether an abandoned `run` may go on to spare its process, which may serve only its own job. If so, it has
+    /// not been stuck so far.
+    pub fn linger(&mut self, run: &Run, serves_one_job: bool) -> bool {
+        let is_useless = serves_one_job && self.worker.tasks[run.0].failure.has_job_ended;
+        let may = !is_useless && self.worker.lifecycle.stage() < Stage::Draining;
+        if may {
+            self.worker.tasks.stopwatch.linger(run.0);
+        }
+        may
+    }
+
     /// A run that was abandoned at least `patience` ago, once only a new process would be worth having.
     pub fn stuck_run(&self, patience: Duration) -> Option<Label> {
         let at = self.worker.tasks.stopwatch.stuck(patience, self.worker.tasks.running())?;
