@@ -142,6 +142,8 @@ All the decisions follow by subject.
 - [Python](python.md): how thin a layer can be.
 - [A warm parent](warm-parent.md): fork before the user's imports, and let few import at once.
 - [A job's process](jobs-process.md): one context for all Python tasks, and a hand-over that wakes nobody.
+- [Warm solvers](warm-solvers.md): when an abandoned run may finish, and how to measure what a process has loaded.
+- [Temporary files](temporary-files.md) go with their process, and why their folder has so short a name.
 - [Processes that tasks leave behind](leftover-processes.md): a mark in a dead resource limit, and orphans in a container.
 - [A worker's own output](own-output.md): a relay that drops, and logs that are cut.
 - [Provers](provers.md): a process for each slot, lines of text, and sealed files.

@@ -9,14 +9,14 @@ from pathlib import Path
 
 import pytest
 from support import is_gone, pids, within
-from test_right_code import client, put
+from test_right_code import client, put, task
 
 import allback
 from allback._local import COMMAND
 
 # Between its steps, `steps` says in which process it runs, and when.
 WORK = """
-    import functools, os, pathlib, tempfile, time, allback
+    import functools, os, pathlib, subprocess, tempfile, time, allback
     @functools.cache
     def solver():
         time.sleep(3)
@@ -29,6 +29,10 @@ WORK = """
     @allback.task
     def step(cx, load, seconds, is_abandoned):
         if load == "kept" and not cx.kept: cx.kept["solver"] = time.sleep(3)
+        if load == "halfway" and not cx.kept:
+            cx.limit(3, nothing)
+            cx.kept["solver"] = subprocess.run(["sleep", "4.5"])
+        if load == "mark": cx.kept["mark"] = 1
         if load == "cached": solver()
         if is_abandoned: cx.limit(0.05, nothing)
         time.sleep(seconds)
@@ -87,6 +91,10 @@ def test_a_run_that_has_just_filled_kept_may_finish(ship):
     assert run_steps(("kept", 1.5, True), ship=ship)[0] == 1
 
 
+def test_a_run_that_is_well_into_filling_kept_may_finish():
+    assert run_steps(("halfway", 0, False))[0] == 1
+
+
 def test_a_run_may_finish_if_an_earlier_one_has_loaded_something_anywhere():
     assert run_steps(("cached", 0, False), ("", 1.5, True))[0] == 1
 
@@ -97,7 +105,7 @@ def test_a_warm_process_is_not_waited_for_without_end():
 
 
 def test_a_process_that_has_only_worked_for_long_is_killed_at_once():
-    processes, seconds = run_steps(("", 6, False), ("", 600, True))
+    processes, seconds = run_steps(("mark", 6, False), ("", 600, True))
     assert processes == 2 and seconds < 4
 
 
@@ -195,11 +203,12 @@ def test_a_forked_process_does_not_use_the_folder_that_its_parent_remembers(
 
 
 def test_a_client_may_set_the_folder_before_it_starts_a_cluster(temporary):
-    put({"work.py": WORK})
+    put({"work.py": "import tempfile\n" + task("return tempfile.gettempdir()")})
     with allback.LocalCluster(1) as cluster:
-        code = f"""
+        code = """
             import os, work
-            os.environ["TMPDIR"] = {str(temporary)!r}
-            print(client.run(work.folder).results[0][0])
+            os.environ["TMPDIR"] = os.environ["WANTED"]
+            print(client.run(work.solve).results[0])
         """
-        assert Path(client(cluster, code, env={"TMPDIR": "/tmp"})).parent == temporary
+        env = {"TMPDIR": "/tmp", "WANTED": str(temporary)}
+        assert Path(client(cluster, code, env=env)).parent == temporary

@@ -11,6 +11,7 @@ use allback::Context;
 use parking_lot::Mutex;
 
 use crate::family;
+use crate::process::Process;
 
 /// What takes less is not worth a wait, or a measurement.
 const NEGLIGIBLE: Duration = Duration::from_millis(100);
@@ -47,7 +48,8 @@ pub(crate) struct Habits(Mutex<HashMap<String, Habit>>);
 
 #[derive(Default)]
 struct Habit {
-    /// For how long the type's first run in a process has loaded, the last time that one ended.
+    /// For how long the type's first run in a process has loaded, the last time that one ended. One that was killed
+    /// as it loaded has shown that it takes longer than it had.
     loading: Duration,
     /// How many runs in a row were waited for in vain, and how many more get no grace for that.
     misses: u32,
@@ -62,8 +64,12 @@ pub(crate) struct Grace<'a> {
     /// A shipped program's process is of no use to another job.
     is_shipped: bool,
     began: Instant,
-    has_kept: bool,
+    pid: u32,
+    /// How often the run has found `cx.kept` empty. Whoever fills it does so twice: to look, and to store.
+    empty_finds: u32,
     abandoned_at: Cell<Option<Instant>>,
+    /// The most that it has been worth waiting. A loader that has just exited must not take that back.
+    cost: Cell<Duration>,
     /// Whether the run is waited for, once that has been decided.
     is_granted: Cell<Option<bool>>,
 }
@@ -79,14 +85,18 @@ impl Warmth {
         let Some((most, _)) = self.largest.filter(|it| now - it.1 >= NEGLIGIBLE) else {
             return false;
         };
-        let Size { processes, bytes } = Size::of(pid);
+        let own @ Size { processes, bytes } = Size::of(pid);
         let size = Size { processes: processes.max(most.processes), bytes: bytes.max(most.bytes) };
         self.largest = Some((size, now));
-        processes > most.processes || bytes > most.bytes + LEAST_GROWTH.max(most.bytes / 4)
+        own.exceeds(most)
     }
 }
 
 impl Size {
+    fn exceeds(self, old: Size) -> bool {
+        self.processes > old.processes || self.bytes > old.bytes + LEAST_GROWTH.max(old.bytes / 4)
+    }
+
     fn of(pid: u32) -> Size {
         // A mapped table is the worker's, and outlasts the process.
         let own_pages = |pid: &u32| {
@@ -121,14 +131,30 @@ impl Habit {
 
 impl<'a> Grace<'a> {
     /// For a run that begins now.
-    pub fn new(habits: &'a Habits, task: &'a str, warmth: Warmth, is_shipped: bool) -> Grace<'a> {
-        let (began, (abandoned_at, is_granted)) = (Instant::now(), Default::default());
-        Grace { habits, task, warmth, is_shipped, began, has_kept: false, abandoned_at, is_granted }
+    pub fn new(
+        habits: &'a Habits,
+        task: &'a str,
+        process: &mut Process,
+        is_shipped: bool,
+    ) -> Grace<'a> {
+        Grace {
+            habits,
+            task,
+            warmth: std::mem::take(&mut process.warmth),
+            is_shipped,
+            began: Instant::now(),
+            pid: process.pid(),
+            empty_finds: 0,
+            abandoned_at: Cell::new(None),
+            cost: Cell::default(),
+            is_granted: Cell::new(None),
+        }
     }
 
     /// The run has asked for `cx.kept`, which is empty.
     pub fn note_keeping(&mut self) {
-        (self.warmth.keeping, self.has_kept) = (self.began.elapsed(), true);
+        self.warmth.keeping = self.began.elapsed();
+        self.empty_finds = self.empty_finds.saturating_add(1);
     }
 
     /// Whether the run is abandoned, and its process should now be killed.
@@ -138,7 +164,8 @@ impl<'a> Grace<'a> {
         }
         let since = self.abandoned_at.get().unwrap_or_else(Instant::now);
         self.abandoned_at.set(Some(since));
-        let cost = self.cost_of_replacing().min(LONGEST);
+        let cost = self.cost_of_replacing(since).clamp(self.cost.get(), LONGEST);
+        self.cost.set(cost);
         if cost <= NEGLIGIBLE || since.elapsed() >= cost || !cx.linger(self.is_shipped) {
             return true;
         }
@@ -148,17 +175,21 @@ impl<'a> Grace<'a> {
         !is_granted
     }
 
-    /// The run has ended in the process `pid`, which may have been spared.
-    pub fn end(mut self, pid: u32, is_spared: bool) -> Warmth {
+    /// The run has ended, and its process may have been spared.
+    pub fn end(mut self, is_spared: bool) -> Warmth {
         if self.is_granted.get() == Some(true) {
             self.habits.with(self.task, |it| it.note_wait(is_spared));
         }
         if !is_spared {
+            if self.abandoned_at.get().is_some() && self.is_filling() {
+                let so_far = self.began.elapsed();
+                self.habits.with(self.task, |it| it.loading = it.loading.max(so_far));
+            }
             return Warmth::default();
         }
         let (now, warmth) = (Instant::now(), &mut self.warmth);
-        let kept = if self.has_kept { warmth.keeping } else { Duration::ZERO };
-        let has_grown = warmth.has_grown(pid, now);
+        let kept = if self.empty_finds > 0 { warmth.keeping } else { Duration::ZERO };
+        let has_grown = warmth.has_grown(self.pid, now);
         let loading = if has_grown && kept < NEGLIGIBLE { now - self.began } else { kept };
         if has_grown {
             warmth.loading += loading;
@@ -170,12 +201,19 @@ impl<'a> Grace<'a> {
         self.warmth
     }
 
-    fn cost_of_replacing(&self) -> Duration {
+    /// Whether the run has found `cx.kept` empty, and seems to be making what it will store there.
+    fn is_filling(&self) -> bool {
+        let has_grown = |(most, _)| Size::of(self.pid).exceeds(most);
+        self.empty_finds == 1 && self.warmth.largest.is_some_and(has_grown)
+    }
+
+    fn cost_of_replacing(&self, abandoned_at: Instant) -> Duration {
         let Warmth { start, loading, keeping, types, .. } = &self.warmth;
         // Otherwise a process that loses every race while it loads would never get warm.
         let is_loading = !types.contains(self.task);
         let usual = is_loading.then(|| self.habits.with(self.task, |it| it.loading));
-        *start + *loading.max(keeping).max(&usual.unwrap_or_default())
+        let so_far = self.is_filling().then(|| abandoned_at - self.began);
+        *start + usual.max(so_far).unwrap_or_default().max(*loading).max(*keeping)
     }
 }
 

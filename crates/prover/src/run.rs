@@ -51,14 +51,13 @@ pub(crate) fn in_prover(
         };
         cx.runs_in(process.pid());
         let Some(_watched) = process.watch_mappings() else { continue };
-        let warmth = std::mem::take(&mut process.warmth);
-        let mut grace = Grace::new(&starts.habits, &task.name, warmth, program.is_some());
+        let mut grace = Grace::new(&starts.habits, &task.name, &mut process, program.is_some());
         let result = converse(&mut process, task, program, &mut grace, cx);
         let is_spared = matches!(
             result,
             Ok(()) | Err(Error::Reported(_) | Error::UnknownType(_) | Error::Misfit(_))
         );
-        process.warmth = grace.end(process.pid(), is_spared);
+        process.warmth = grace.end(is_spared);
         return match result {
             result if is_spared => (result, Some(process)),
             // An earlier task may be the cause. If this one is, it will do the same to a new prover.
@@ -111,7 +110,8 @@ fn converse(
     let arguments = own_folder::put_in(&process.folder, &task.arguments);
     process.give_task(&[words.as_bytes(), &arguments], &|| grace.is_over(cx))?;
     let tables = task.tables.iter().cloned().chain(process.kept.drain(..)).map(Some).collect();
-    let mut talk = Conversation { process, program, grace, tables, mapped: HashMap::new(), copies: None };
+    let mut talk =
+        Conversation { process, program, grace, tables, mapped: HashMap::new(), copies: None };
     let result = talk.obey(cx, 0);
     talk.process.keep_if_mapped(talk.mapped.into_values().filter_map(|(_, _, stand_in)| stand_in));
     result
@@ -258,7 +258,8 @@ impl Conversation<'_> {
             None => {
                 // A program's folder is removed even if this worker is killed.
                 let beside_files = self.program.and(self.process.folder.parent());
-                let folder = beside_files.map_or_else(|| self.process.temporary_folder(), PathBuf::from);
+                let folder =
+                    beside_files.map_or_else(|| self.process.temporary_folder(), PathBuf::from);
                 self.copy(index, &bytes, &folder).map_err(|cause| {
                     cx.excuse();
                     Error::Unpack { folder, cause }

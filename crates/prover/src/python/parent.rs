@@ -130,7 +130,8 @@ impl Parent {
         let words = [folder.as_os_str()].into_iter().chain(modules.iter().map(|it| &**it));
         let words = Vec::from_iter(words.map(|it| it.as_encoded_bytes()));
         let temporary = temporary.map(|it| it.as_os_str().as_encoded_bytes());
-        let answer = talk.ask(serde_json::json!({ "fork": words, "temporary": temporary }), &streams)?;
+        let answer =
+            talk.ask(serde_json::json!({ "fork": words, "temporary": temporary }), &streams)?;
         u32::try_from(answer).map_err(|_| Error::Start {
             program: "python".into(),
             cause: std::io::Error::from_raw_os_error(-answer),
