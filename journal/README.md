@@ -72,6 +72,7 @@ All the decisions follow by subject.
 
 ## Tasks and tables
 
+- [Backups that are repeated for hours](repeated-backups.md): a cut that deaths do not stir, a place that stays small, and what they cost.
 - [A place for a suspended job](places.md): errands in place of tasks, objects that never change, and two writers without a lock.
 - [A table's id](table-ids.md): unique in all clusters, and the same after a resume.
 - [Building a job from its copy](resuming.md): a load holds shares, and why its tasks wait all the same.
@@ -108,6 +109,7 @@ All the decisions follow by subject.
 - [Owners, weights and deadlines](owners.md): settings travel ahead of tasks, and the limit on slots that was left out.
 - [Small jobs](small-jobs.md) start at once, in slots that are kept from jobs which want more than their share.
 - [Keys that stick](sticky-keys.md) are dealt in turn, and their tasks wait at the bank.
+- [Pairing](pairing.md): what balancing leaves beside an idle slot is sent there by name.
 - [One scheduler](scheduler.md), outside the safety code, and why 4,000 slots stood idle.
 - [The customer's slice](slice.md) with tables of their real size, and what still holds it back.
 - [The slice on 118, 800 and 1,000 machines](slice-on-a-fleet.md): where its chains' time goes, and seven attempts. [Earlier fleets](earlier-fleets.md).
@@ -140,6 +142,8 @@ All the decisions follow by subject.
 - [Python](python.md): how thin a layer can be.
 - [A warm parent](warm-parent.md): fork before the user's imports, and let few import at once.
 - [A job's process](jobs-process.md): one context for all Python tasks, and a hand-over that wakes nobody.
+- [Warm solvers](warm-solvers.md): when an abandoned run may finish, and how to measure what a process has loaded.
+- [Temporary files](temporary-files.md) go with their process, and why their folder has so short a name.
 - [Processes that tasks leave behind](leftover-processes.md): a mark in a dead resource limit, and orphans in a container.
 - [A worker's own output](own-output.md): a relay that drops, and logs that are cut.
 - [Provers](provers.md): a process for each slot, lines of text, and sealed files.

@@ -279,6 +279,12 @@ impl World {
         self.shared.checker().state.bank(BankId(bank)).bytes()
     }
 
+    /// Whether some job has come to rest for a cut, and not gone on yet.
+    pub fn is_any_job_fixed(&self) -> bool {
+        let leaders = (0..self.shape.banks.len() as u16).filter_map(|bank| self.leader(bank));
+        leaders.filter_map(|it| self.replica(it)).any(|it| it.server.bank().has_fixed_jobs())
+    }
+
     /// How many loans a bank counts as taken back from borrowers that had gone.
     pub fn loans_gone(&self, bank: u16) -> u64 {
         self.shared.checker().state.bank(BankId(bank)).totals().loans_taken_back.gone
@@ -344,6 +350,9 @@ impl World {
         if self.now() >= self.operator_at {
             self.give_up_empty_folders();
         }
+        if self.shared.checker().is_idleness_due() {
+            self.check_idle_slots();
+        }
         let first = self.due_at.iter().enumerate().min_by_key(|(_, at)| *at);
         let (mut machine, due_at) =
             first.map(|(machine, at)| (machine, *at)).expect("it has machines");
@@ -369,6 +378,15 @@ impl World {
             self.turn(machine);
         }
         true
+    }
+
+    fn check_idle_slots(&self) {
+        let views = self.machines.iter().filter_map(|computer| match &computer.role {
+            Role::Node { process: Some(node), .. } => node.view(),
+            _ => None,
+        });
+        let views = Vec::from_iter(views);
+        self.shared.checker().check_idle_slots(&views, self.shape.banks.len());
     }
 
     /// Starts a machine's process, unless it is running.

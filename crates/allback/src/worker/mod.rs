@@ -13,6 +13,7 @@ mod dynamic;
 mod escrow;
 mod failure;
 mod fetching;
+mod fixed_limits;
 mod flush;
 mod handlers;
 mod idle_list;

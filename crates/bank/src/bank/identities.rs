@@ -9,9 +9,10 @@ use allback_protocol::fleet::{self, Member};
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::loan::{Cleared, Epoch};
 use allback_protocol::message::Profile;
+use allback_protocol::opening::Backlog;
 use allback_protocol::summary::QueueSummary;
 use allback_protocol::task::Kind;
-use allback_protocol::{AccountId, TableId, TaskId, WorkerId, pool};
+use allback_protocol::{AccountId, JobId, TableId, TaskId, WorkerId, pool};
 use allback_sched::balance::WorkerLoad;
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +22,7 @@ use super::deferred::{Deferred, DeferredWork};
 use super::early_results::Early;
 use super::events::Stamp;
 use super::remote_call::RemoteCalls;
+use super::returned::Stranded;
 
 use super::held_tasks::HeldTasks;
 use super::sizes::MemorySize;
@@ -43,6 +45,8 @@ pub(crate) struct Identities {
     /// pool tasks wait once that has shrunk to nothing.
     #[serde(default)]
     former_types: VecDeque<(Kind, String)>,
+    #[serde(default)]
+    pub(super) stranded: Stranded,
 }
 
 /// One live identity.
@@ -60,6 +64,9 @@ pub(crate) struct Identity {
     pub(super) is_draining: bool,
     /// What waited on it at the commit of this number.
     pub summary: (u64, QueueSummary),
+    /// The tasks on it that lack a slot, as it last said.
+    #[serde(default)]
+    pub backlogs: Vec<Backlog>,
     /// How many of its commits have been applied.
     pub commits: u64,
     /// The replies to its last commit, for as long as the receipt may have to be sent again.
@@ -132,6 +139,14 @@ impl Staged {
         self.unconfirmed = self.unconfirmed.min(self.children.len());
     }
 
+    pub fn undo(mut self, deferred: &mut DeferredWork) {
+        self.set_counts(false);
+        let Staged { children, reports, end, .. } = self;
+        deferred.add(end.map(Deferred::Send));
+        let children = children.into_iter().map(Deferred::Discard);
+        deferred.add(children.chain(reports.into_iter().map(Deferred::Undo)));
+    }
+
     /// Decides whether what was sent ahead is to count.
     pub fn set_counts(&mut self, decision: bool) {
         self.unconfirmed = if decision { 0 } else { self.children.len() };
@@ -154,9 +169,21 @@ impl Identities {
         self.live.iter().find(|(_, identity)| identity.profile.nonce == nonce).map(|(&id, _)| id)
     }
 
+    /// What unfinished tasks have made, each with the worker of its run. That may have gone, if the task is stranded.
+    pub(super) fn staged(&self) -> impl Iterator<Item = (WorkerId, &Staged)> {
+        let live =
+            self.live.iter().flat_map(|(&id, it)| it.staged.values().map(move |it| (id, it)));
+        live.chain(self.stranded.all().filter_map(|(id, it)| Some((id, it.staged.as_deref()?))))
+    }
+
+    /// How many tasks each job has at each worker, and how many are stranded.
+    pub(super) fn counts(&self) -> impl Iterator<Item = (JobId, usize)> {
+        self.live.values().flat_map(|it| it.tasks.counts().iter()).chain(self.stranded.counts())
+    }
+
     /// The results that wait here for the ends of their tasks.
     pub(super) fn staged_results(&self) -> impl Iterator<Item = MemorySize> {
-        self.live.values().flat_map(|it| it.staged.values()).filter_map(|staged| staged.results)
+        self.staged().filter_map(|(_, staged)| staged.results)
     }
 
     /// Who is in the bucket that a key maps to.
@@ -177,6 +204,13 @@ impl Identities {
     /// The epochs that those who can borrow have cleared.
     pub fn cleared(&self) -> impl Iterator<Item = Cleared> {
         self.live.values().filter(|it| it.profile.inbox.is_some()).map(|identity| identity.cleared)
+    }
+
+    /// Whether any worker in good standing is here to stay, even if it has no slot to offer just now.
+    pub fn has_working(&self) -> bool {
+        let is_working =
+            |it: &Identity| it.absence.is_none() && !it.is_draining && !it.standing.is_doubted();
+        self.buckets.iter().flatten().any(|worker| is_working(&self.live[worker]))
     }
 
     /// How many identities there have been.
@@ -237,6 +271,7 @@ impl Identities {
             profile,
             named: TaskTypes::default(),
             summary: Default::default(),
+            backlogs: Vec::new(),
             absence: None,
             is_draining: false,
             commits: 0,
@@ -338,13 +373,7 @@ impl Identity {
 
     /// Takes a task back unfinished, and undoes what its run staged.
     pub(super) fn take_back(&mut self, id: TaskId, deferred: &mut DeferredWork) -> Option<Task> {
-        if let Some(mut staged) = self.staged.remove(&id) {
-            staged.set_counts(false);
-            let Staged { children, reports, end, .. } = staged;
-            deferred.add(end.map(Deferred::Send));
-            let children = children.into_iter().map(Deferred::Discard);
-            deferred.add(children.chain(reports.into_iter().map(Deferred::Undo)));
-        }
+        self.staged.remove(&id).into_iter().for_each(|staged| staged.undo(deferred));
         self.tasks.remove(id)
     }
 

@@ -165,7 +165,7 @@ impl Queues {
     }
 
     /// The queues that have one class each.
-    fn by_class(&self) -> impl Iterator<Item = (Class, ReadyQueue)> {
+    pub(super) fn by_class(&self) -> impl Iterator<Item = (Class, ReadyQueue)> {
         let by_kind = self.by_kind.iter().map(|(&kind, &tasks)| (kind.into(), tasks));
         by_kind.chain(self.large())
     }
@@ -178,6 +178,11 @@ impl Queues {
     /// How many tasks could be handed out now.
     pub fn ready(&self, parts: &JobParts, windows: &Windows) -> usize {
         self.runnable().map(|tasks| tasks.ready(parts, windows)).sum()
+    }
+
+    /// Whether any could, here or at another bank.
+    pub fn has_ready(&self, parts: &JobParts, windows: &Windows) -> bool {
+        self.in_place().any(|tasks| tasks.ready(parts, windows) > 0)
     }
 
     pub fn common(&self) -> ReadyQueue {
@@ -340,8 +345,9 @@ impl Queues {
         self.sticky.wait_for(worker)
     }
 
-    pub fn has_displaced(&self) -> bool {
-        !self.displaced.is_empty()
+    /// Whether some can move now.
+    pub(super) fn has_displaced(&self, parts: &JobParts) -> bool {
+        ReadyQueue::next_to_empty(&self.displaced, parts).is_some()
     }
 
     pub(super) fn is_displaced(&self, queue: ReadyQueue) -> bool {
@@ -353,11 +359,16 @@ impl Queues {
         parts: &mut JobParts,
         budget: &mut Budget,
     ) -> Option<Task> {
-        while self.displaced.pop_if(|tasks| tasks.is_empty(parts)).is_some() {}
+        while let Some(at) = ReadyQueue::next_to_empty(&self.displaced, parts) {
+            if !self.displaced[at].is_empty(parts) {
+                return self.displaced[at].pop_to_move(parts, budget);
+            }
+            self.displaced.remove(at);
+        }
         if self.displaced.is_empty() {
             self.written_off.clear();
         }
-        self.displaced.last()?.pop_to_move(parts, budget)
+        None
     }
 
     pub fn spill_above(&self) -> Option<usize> {
