@@ -49,6 +49,8 @@ pub use weather::{Fleet, Machine, MachineSpec, Successor, Weather};
 pub enum Workload {
     /// The main job: a deep, irregular search whose tasks pass references to tables
     Search(Search),
+    /// The same search, in which each task emits a result, and scopes add those up
+    Summed(Search),
     /// A wide search on machines that come and go, break, crawl and run out of memory
     Weather(Weather),
     /// Programs drawn at random, each timed against a bound that no scheduler can beat
@@ -86,6 +88,7 @@ impl Workload {
     pub fn name(&self) -> &'static str {
         match self {
             Workload::Search(_) => "search",
+            Workload::Summed(_) => "summed",
             Workload::Weather(_) => "weather",
             Workload::Shapes(_) => "shapes",
             Workload::Scatter(_) => "scatter",
@@ -110,6 +113,8 @@ pub fn worker() -> Worker {
     Worker::new()
         .task::<search::Start>()
         .task::<search::Goal>()
+        .task::<search::summed::Term>()
+        .task::<search::summed::Total>()
         .task::<weather::Goal>()
         .task::<weather::Hog>()
         .task::<weather::Request>()

@@ -212,7 +212,7 @@ fn measure(
     };
     let seed = args.seed.unwrap_or_else(new_seed);
     let mut report = Bench::run(&args.workload, seed, client, &mut run)?;
-    run.add_figures(&mut report, matches!(&args.workload, Workload::Search(search) if search.spin));
+    run.add_figures(&mut report, matches!(&args.workload, Workload::Search(search) | Workload::Summed(search) if search.spin));
     Ok(report)
 }
 

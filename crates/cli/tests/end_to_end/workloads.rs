@@ -191,6 +191,13 @@ fn tables_pass_five_times_the_budget_through_the_cluster() {
 }
 
 #[test]
+fn the_results_of_summed_add_up_to_the_answer_of_its_tree() {
+    let report =
+        bench("summed --shuffle --tasks 50000 --depth 200 --tables 40 --table-bytes 1MB..8MB");
+    assert_eq!((number(&report, "tasks"), &report["correct"]), (50_000.0, &true.into()));
+}
+
+#[test]
 fn scatter_moves_its_tasks() {
     let report = bench("scatter --tasks 200000");
     assert!(number(&report, "tasks_moved") >= 190_000.0, "{report}");

@@ -91,6 +91,7 @@ impl<'a> Bench<'a> {
             Bench { client, observer, watch, report, jobs, machines, planned_move, former, waits };
         match workload {
             Workload::Search(search) => search.run(&mut bench),
+            Workload::Summed(search) => crate::search::summed::run(search, &mut bench),
             Workload::Weather(weather) => weather.run(&mut bench),
             Workload::Shapes(shapes) => shapes.run(&mut bench),
             Workload::Scatter(scatter) => scatter.run(&mut bench),

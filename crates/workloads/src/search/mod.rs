@@ -1,6 +1,7 @@
 //! `search`: the main job. [`tree`] decides what each task does, and this module does it.
 
 mod chains;
+pub mod summed;
 mod tree;
 
 use std::hint::black_box;
@@ -11,7 +12,7 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use self::chains::Spent;
-use self::tree::{Node, Tree};
+use self::tree::{Node, Step, Tree};
 use crate::answer::{Answer, CHECKSUM, TABLES_CREATED, TASKS, mix};
 use crate::content::ByteRange;
 use crate::{Bench, BenchError, meter};
@@ -59,7 +60,8 @@ pub struct Search {
 }
 
 impl Search {
-    pub(crate) fn run(&self, bench: &mut Bench) -> Result<(), BenchError> {
+    /// Its root, and what the tree comes to.
+    fn start(&self, bench: &mut Bench) -> Result<(Start, Answer), BenchError> {
         let tenth = self.tasks.div_ceil(10);
         let depth = self.depth.unwrap_or(tenth.min(1000) as u32);
         let tables = self.tables.unwrap_or(tenth.min(100));
@@ -80,9 +82,13 @@ impl Search {
         let plan = Plan { tree, work_us, keyed_percent, table_bytes, needle, manner, shuffle };
 
         let walked = tree.answer(tree.root(self.tasks, tables));
-        let expected = Answer { results: self.needle.into(), ..walked };
         bench.back_up(&self.backups);
-        let job = bench.run_job(&Start { plan, tasks: self.tasks, tables }, expected)?;
+        Ok((Start { plan, tasks: self.tasks, tables }, walked))
+    }
+
+    pub(crate) fn run(&self, bench: &mut Bench) -> Result<(), BenchError> {
+        let (start, walked) = self.start(bench)?;
+        let job = bench.run_job(&start, Answer { results: self.needle.into(), ..walked })?;
         let proofs = job.results::<Proof>().collect::<Result<Vec<_>, _>>()?;
         bench.figure("proofs", proofs.len());
         let status = job.status()?;
@@ -90,7 +96,7 @@ impl Search {
         if status.protection.is_some() {
             bench.figure("rewinds", status.rewinds);
         }
-        if proofs.iter().any(|proof| *proof != plan.proof()) {
+        if proofs.iter().any(|proof| *proof != start.plan.proof()) {
             bench.problem(format!("the proof is wrong: {proofs:?}"));
         }
         Ok(())
@@ -117,36 +123,55 @@ impl Task for Start {
     const NAME: &'static str = "search";
 
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
-        let Start { plan, tasks, tables } = self;
-        Goal { plan, node: plan.tree.root(tasks, tables), tables: [None, None] }.run(cx)
+        self.root().run(cx)
     }
+}
+
+impl Start {
+    fn root(self) -> Goal {
+        let Start { plan, tasks, tables } = self;
+        Goal { plan, node: plan.tree.root(tasks, tables), tables: [None, None] }
+    }
+}
+
+/// How a task ends, once it has taken its step.
+trait Ending: FnOnce(Goal, &Step, &mut Context) -> Result<(), allback::Error> + Send + 'static {}
+impl<F: FnOnce(Goal, &Step, &mut Context) -> Result<(), allback::Error> + Send + 'static> Ending
+    for F
+{
 }
 
 impl Task for Goal {
     const NAME: &'static str = "search.goal";
 
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+        self.perform(cx, Goal::spawn_children::<Goal>)
+    }
+}
+
+impl Goal {
+    fn perform(self, cx: &mut Context, end: impl Ending) -> Result<(), TaskError> {
         meter::count_run();
         crate::weather::find_solver()?;
         if self.plan.work_us == 0 {
-            return self.expand(cx, Duration::ZERO);
+            return self.expand(cx, Duration::ZERO, end);
         }
         let work = self.plan.tree.work(&self.node, Duration::from_micros(self.plan.work_us));
         let began = Instant::now();
         match self.plan.manner {
             Manner::Pause => cx.after_delay(work, move |cx| {
                 meter::count_busy(began.elapsed());
-                self.expand(cx, work)
+                self.expand(cx, work, end)
             }),
             Manner::Block => {
                 std::thread::sleep(work);
                 meter::count_busy(began.elapsed());
-                self.expand(cx, work)
+                self.expand(cx, work, end)
             }
             Manner::Spin => {
                 spin(work);
                 meter::count_busy(work);
-                self.expand(cx, work)
+                self.expand(cx, work, end)
             }
         }
     }
@@ -171,7 +196,12 @@ fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
 
 impl Goal {
     /// All that a task does once its time for `working` is up.
-    fn expand(mut self, cx: &mut Context, working: Duration) -> Result<(), TaskError> {
+    fn expand(
+        mut self,
+        cx: &mut Context,
+        working: Duration,
+        end: impl Ending,
+    ) -> Result<(), TaskError> {
         let (plan, tree, depth) = (self.plan, self.plan.tree, cx.depth());
         let step = tree.step(&self.node, depth);
         cx.add(TASKS, 1);
@@ -204,20 +234,34 @@ impl Goal {
         if plan.needle && step.at_needle {
             cx.emit(&Proof { depth, ..plan.proof() })?;
         }
+        Ok(end(self, &step, cx)?)
+    }
 
+    /// Each child is a `T`.
+    fn spawn_children<T: Task + From<Goal> + AsMut<Goal>>(
+        self,
+        step: &Step,
+        cx: &mut Context,
+    ) -> Result<(), allback::Error> {
+        let (plan, tree, depth, mut task) = (self.plan, self.plan.tree, cx.depth(), T::from(self));
         let mut spawn = |child| {
-            self.node = child;
+            task.as_mut().node = child;
             match tree.key(&child, plan.keyed_percent) {
-                Some(key) => cx.spawn_at(Place::Away(key), &self),
-                None => cx.spawn(&self),
+                Some(key) => cx.spawn_at(Place::Away(key), &task),
+                None => cx.spawn(&task),
             }
         };
         if plan.shuffle {
-            tree.shuffled_children(&step, depth).into_iter().try_for_each(&mut spawn)?;
+            tree.shuffled_children(step, depth).into_iter().try_for_each(&mut spawn)
         } else {
-            tree.children(&step, depth, spawn)?;
+            tree.children(step, depth, spawn)
         }
-        Ok(())
+    }
+}
+
+impl AsMut<Goal> for Goal {
+    fn as_mut(&mut self) -> &mut Goal {
+        self
     }
 }
 

@@ -215,6 +215,11 @@ struct Rest {
 }
 
 impl Node {
+    /// How many its subtree has, with itself.
+    pub fn tasks(&self) -> u64 {
+        self.tasks
+    }
+
     /// A number for the chain that it is a step of, if any. Each step comes last in its parent's subtree, so all end alike.
     pub fn chain(&self) -> Option<u64> {
         matches!(self.kind, Kind::Chain { .. }).then_some(self.number + self.tasks)
