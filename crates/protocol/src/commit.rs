@@ -372,7 +372,7 @@ pub enum Request {
     Ping,
     /// Changes the settings of a job that runs.
     Update(JobId, Box<JobOptions>),
-    /// Gets [`Reply::Ok`] once the bank knows that this [escrow](crate::escrow) can no longer be void.
+    /// Gets [`Reply::Ok`] once the bank knows that this [escrow](crate::escrow) can no longer be void, or [`Refusal::Void`].
     AwaitFirm(EscrowId),
 }
 
@@ -553,6 +553,11 @@ pub enum Refusal {
     /// A job goes back only to a copy that was made of it while it was protected, and with its present program.
     #[error("that copy is not one of the backups of this job")]
     NotItsBackup,
+    /// The run that asks will not count.
+    #[error(
+        "the task descends from a table that was lost before it was saved, and is spawned anew"
+    )]
+    Void,
 }
 
 #[test]

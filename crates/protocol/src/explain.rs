@@ -60,6 +60,8 @@ pub enum AccountKind {
     Scope,
     /// Its closing frees the bytes.
     Table,
+    /// Until it is firm, what its members count and emit waits for some tables to be saved.
+    Escrow,
 }
 
 /// All the holders of one kind.
@@ -101,6 +103,8 @@ pub enum HolderKind {
     HeldBack,
     /// A bank's pledge for notes of its own, which the other holders have.
     Pledge,
+    /// A task whose tables are not saved yet, or what its descendants have counted and emitted.
+    Escrow,
 }
 
 /// One worker, bank, scope, pin, job or table.
@@ -164,6 +168,7 @@ impl fmt::Display for Explanation {
         match self.open_as {
             Some(AccountKind::Job) => write!(f, "job {account} has no verdict yet"),
             Some(AccountKind::Scope) => write!(f, "scope {account} is not done yet"),
+            Some(AccountKind::Escrow) => write!(f, "escrow {account} still has members"),
             Some(AccountKind::Table) => write!(f, "table {account} is not freed yet"),
             None if self.unreachable.contains(&account.home()) => {
                 write!(f, "the home of account {account} did not answer")
@@ -231,6 +236,7 @@ impl fmt::Display for HolderKind {
             HolderKind::InTransit => "messages between banks",
             HolderKind::HeldBack => "banks, for some seconds after a lent task was lost track of",
             HolderKind::Pledge => "pledges, which return once the rest has",
+            HolderKind::Escrow => "escrows, whose tables are being saved",
         })
     }
 }

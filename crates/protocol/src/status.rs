@@ -351,6 +351,12 @@ pub struct Totals {
     pub credit_messages: u64,
     /// Loans that its workers gave up on. Each costs its line up to a second, and the work done on it.
     pub loans_taken_back: TakeBacks,
+    /// Runs that ended before their large tables were saved, and whose children went on in an escrow.
+    #[serde(default)]
+    pub escrows_opened: u64,
+    /// Those of them that had to run again, with all their descendants.
+    #[serde(default)]
+    pub escrows_void: u64,
 }
 
 /// How many loans were taken back, by cause.

@@ -7,7 +7,7 @@ use allback_credit::{Bundle, Credit, Loss, Recount, Share};
 use allback_protocol::bound::Bound;
 use allback_protocol::message::Lane;
 use allback_protocol::status::Event;
-use allback_protocol::{BankId, JobId, ScopeId, TableId, WorkerId};
+use allback_protocol::{BankId, EscrowId, JobId, ScopeId, TableId, WorkerId};
 
 use super::Bank;
 use super::child_batch::ChildBatch;
@@ -32,6 +32,7 @@ pub(super) enum Spot<'a> {
     Scrap,
     Staged(WorkerId),
     Scope(ScopeId),
+    Escrow(EscrowId),
     Shared,
     Handle(WorkerId),
     Pin(&'a str),
@@ -132,6 +133,7 @@ impl Bank {
             ("deferred work", self.deferred.len() + usize::from(self.cancelled.needs_sweeping())),
             ("bytes of the frontier", self.frontier().bytes()),
             ("scopes", self.scopes.remembered() + self.audiences.len()),
+            ("escrows", self.escrows.remembered()),
             ("goals", self.goals.seen_keys() as usize),
             ("bytes of blobs", self.blob_bytes() as usize),
             ("shared goals", self.shared.remembered()),
@@ -247,6 +249,9 @@ impl Bank {
                 all(&mut once(share), Spot::Scope(id), since);
             }
             all(&mut part.unplaced.shares(), Spot::Queued, unknown);
+        }
+        for (id, share, since) in self.escrows.shares() {
+            all(&mut once(share), Spot::Escrow(id), since);
         }
         self.deferred.visit_shares(|share| all(&mut once(share), Spot::Queued, unknown));
         all(

@@ -10,6 +10,7 @@ use super::channel::Item;
 use super::child_batch::ChildBatch;
 use super::continuations::SCOPE_UNITS;
 use super::deferred::Budget;
+use super::escrows::Subject;
 use super::holdings::TaskHoldings;
 use super::opening::Opening;
 use super::task::Task;
@@ -45,6 +46,7 @@ impl Bank {
     /// Drops the account's tasks that come from now on. Workers drop theirs when told.
     pub(super) fn handle_cancel(&mut self, account: AccountId) {
         self.cancelled.add(account);
+        self.escrows.note_change(Subject::Account(account));
         self.loads.end(account);
         self.shared.end(&mut self.parts, account);
     }
@@ -96,11 +98,10 @@ impl Bank {
             let mut task = identity.take_back(id, &mut self.deferred).expect("it was just seen");
             let share = account.get_or_insert_with(|| self.ledger.open());
             let job = std::mem::replace(&mut task.job, self.ledger.split(share));
-            let scope = task.leave_scope();
+            self.leave_unfinished(&mut task);
             // A fence sends readers to other banks, which never hear that this account is cancelled.
             (task.keyed, task.is_reader) = (false, false);
-            identity.tasks.insert(id, task);
-            scope.into_iter().for_each(|scope| self.abandon_scope(scope));
+            self.identities.committing(worker).tasks.insert(id, task);
             self.ledger.give_back(job);
         }
         if let Some(share) = account {
@@ -127,15 +128,31 @@ impl Bank {
             let (task, _) = task.with_job(self.ledger.open());
             return self.place_here(Place::Anywhere, task);
         }
-        task.leave_scope().into_iter().for_each(|scope| self.abandon_scope(scope));
+        self.leave_unfinished(&mut task);
         task.tables.into_iter().for_each(|share| self.ledger.give_back(share));
     }
 
     /// Ends a task that is given up, and leaves its share of its job to the caller.
     pub(super) fn abandon(&mut self, mut task: Task) -> Share {
-        task.leave_scope().into_iter().for_each(|scope| self.abandon_scope(scope));
+        self.leave_unfinished(&mut task);
         task.tables.into_iter().for_each(|share| self.ledger.give_back(share));
         task.job
+    }
+
+    /// Takes a dropped task out of its scope and its escrow.
+    ///
+    /// A scope outside that escrow is warned by way of it. If it is void, the understudy stands for the task, and the
+    /// scope must hear nothing. This bank may not know that yet, though it has dropped a continuation for that very reason.
+    fn leave_unfinished<J>(&mut self, task: &mut Task<J>) {
+        let has_own_scope = task.has_own_scope();
+        let (scope, mut escrow) = (task.leave_scope(), task.leave_escrow());
+        match scope {
+            Some(scope) if !has_own_scope && !self.cancelled.contains(&scope.account()) => self
+                .send_home(TaskReport { escrow: escrow.take(), ..TaskReport::abandoning(scope) }),
+            Some(scope) => self.abandon_scope(scope),
+            None => {}
+        }
+        escrow.into_iter().for_each(|share| self.ledger.give_back(share));
     }
 
     /// Takes a dropped task's share of its scope, which must not take the task for finished. So unless

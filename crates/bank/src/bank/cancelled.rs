@@ -1,4 +1,4 @@
-//! The jobs and scopes that are ending early, wherever their home is, and what is left to drop of them.
+//! The jobs and scopes that are ending early and the escrows that are void, wherever their home is, and what is left to drop of them.
 //!
 //! Whenever tasks of one may wait here, it is due to be swept.
 
@@ -27,9 +27,9 @@ impl Cancelled {
         self.accounts.contains(account)
     }
 
-    /// Whether the job or the scope of such a task is cancelled.
+    /// Whether the job or the scope of such a task is cancelled, or its escrow is void.
     pub fn covers(&self, label: &Label) -> bool {
-        self.contains(&label.job) || label.scope.is_some_and(|scope| self.contains(&scope))
+        !self.accounts.is_empty() && label.accounts().any(|account| self.contains(&account))
     }
 
     pub(super) fn add(&mut self, account: AccountId) {

@@ -20,7 +20,7 @@ use allback_protocol::standing::Sort;
 use allback_protocol::suspension::CutId;
 use allback_protocol::task::Place;
 use allback_protocol::window::WindowNews;
-use allback_protocol::{AccountId, BankId, JobId, ScopeId, codec};
+use allback_protocol::{AccountId, BankId, EscrowId, JobId, ScopeId, codec};
 use allback_sched::retry::Site;
 use serde::{Deserialize, Serialize};
 
@@ -61,9 +61,9 @@ pub(super) enum Item {
     ForgetGoals(JobId),
     TaskReport(Box<TaskReport>),
     Return(Return),
-    /// The job or scope is ending early: drop its tasks.
+    /// The job or scope is ending early, or the escrow is void: drop its tasks.
     Cancel(AccountId),
-    /// The cancelled job or scope is over.
+    /// The cancelled job or scope is over, or the escrow that was void or firm.
     Forget(AccountId),
     /// To a scope's home: the sender has sent members to this bank, which joins its [audience](super::audiences).
     Spread(ScopeId, BankId),
@@ -100,6 +100,8 @@ pub(super) enum Item {
     Embargo(super::resume::Embargo),
     /// To the first bank: the [stand-in](super::rewind) for the sender's job of this name, or that it has none.
     StandIn(String, Option<Box<super::rewind::StandIn>>),
+    /// From its home: the [escrow](super::escrows) can no longer be void. [`Item::Forget`] follows.
+    Firm(EscrowId),
 }
 
 impl Item {
@@ -165,7 +167,7 @@ impl Item {
                 Vec::new()
             }
             Item::Cost(..) | Item::Unfinished(_) => Vec::new(),
-            Item::Settings(..) => Vec::new(),
+            Item::Settings(..) | Item::Firm(_) => Vec::new(),
             Item::Cancel(_) | Item::Forget(_) | Item::Windows(_) | Item::Embargo(_) => Vec::new(),
         }
     }

@@ -9,7 +9,7 @@
 use super::deferred::Budget;
 use super::job_part::Has;
 use super::tables::CleanupJobs;
-use super::{Bank, Effect, cancel, deferred, resume, sticky};
+use super::{Bank, Effect, cancel, deferred, escrows, resume, sticky};
 
 /// Closing an account takes about as long as dropping this many tasks.
 const CLOSING_UNITS: usize = 4;
@@ -25,6 +25,7 @@ enum Chore {
     DoDeferred,
     ReleaseLoads,
     RouteSteps,
+    ReviewEscrows,
     Sweep,
     ClearDisk,
     ClearScrap,
@@ -35,11 +36,12 @@ enum Chore {
 
 impl Chore {
     /// In this order, the fewest rounds are needed.
-    const ALL: [Chore; 13] = [
+    const ALL: [Chore; 14] = [
         Chore::PlaceDisplaced,
         Chore::MoveSticky,
         Chore::PlaceChildren,
         Chore::LookUpGoals,
+        Chore::ReviewEscrows,
         Chore::DoDeferred,
         Chore::ReleaseLoads,
         Chore::RouteSteps,
@@ -60,6 +62,7 @@ impl Chore {
             Chore::DoDeferred => bank.deferred.has_items(),
             Chore::ReleaseLoads => bank.loads.has_ending(),
             Chore::RouteSteps => bank.shared.has_steps(),
+            Chore::ReviewEscrows => bank.escrows.needs_review(),
             Chore::Sweep => bank.cancelled.needs_sweeping(),
             // While a cancellation still spreads, this would move millions of tasks that are about to die.
             Chore::ClearDisk if bank.cancelled.needs_sweeping() => false,
@@ -80,6 +83,7 @@ impl Chore {
             Chore::DoDeferred => deferred::work_off(bank, budget),
             Chore::ReleaseLoads => resume::release(bank, budget),
             Chore::RouteSteps => bank.route_steps(budget),
+            Chore::ReviewEscrows => escrows::review(bank, budget),
             Chore::Sweep => cancel::sweep(bank, budget),
             Chore::ClearDisk => {
                 let is_moving = |queue| bank.queues.is_displaced(queue);

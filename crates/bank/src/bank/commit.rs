@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 use super::child_batch::ChildBatch;
 use super::deferred::{Deferred, DeferredWork};
 use super::early_results::Early;
+use super::escrows::Fate;
 use super::events::Stamp;
 use super::expendable::Continued;
 use super::heirs::Heirs;
@@ -25,7 +26,7 @@ use super::retries::{Cost, Replacement};
 use super::returned::Cause;
 use super::task::Task;
 use super::task_report::TaskReport;
-use super::vetting::{Breach, read_commit, spawns, vet};
+use super::vetting::{Breach, check_settled, read_commit, spawns, vet};
 use super::{Bank, Effect, early_payloads, marks};
 
 impl Bank {
@@ -42,6 +43,9 @@ impl Bank {
             return;
         }
         let checked = read_commit(role, commit).and_then(|commit| {
+            // The next report from an escrow that is lost fails its job.
+            let is_settled = |escrow| matches!(self.fate(escrow), Fate::Firm | Fate::Lost);
+            check_settled(&self.identities.live[&worker], &commit, is_settled)?;
             let lenders = vet(&self.identities.live[&worker], &commit, &mut self.pool)?;
             Ok((commit, lenders))
         });
@@ -110,7 +114,10 @@ impl Bank {
             let Some(mut task) = identity.tasks.remove(id) else { continue };
             jobs_of_scopes.extend(task.scope().map(|scope| (scope, task.job())));
             // The worker may have dropped children of this task that were never logged.
-            if task.is_scoped && cancelled.contains(&task.job()) {
+            let is_void = |escrow| task.has_own_scope() && cancelled.contains(&escrow);
+            if task.is_scoped
+                && (cancelled.contains(&task.job()) || task.escrow().is_some_and(is_void))
+            {
                 let share = task.scope_mut().map(|scope| ledger.split(scope));
                 reports.extend(share.map(TaskReport::abandoning));
             }
@@ -242,10 +249,11 @@ fn stage(
     let cancels = cancels.then_some(outputs.len());
     let report =
         (!outputs.is_empty()).then(|| Report { outputs, cancels, ..Report::empty(account) });
-    let results = report.map(|report| TaskReport::accept(report, job, pool, ledger));
+    let mut results = report.map(|report| TaskReport::accept(report, job, pool, ledger));
     staged.unconfirmed += usize::from(goes_ahead);
     staged.has_ended |= goes_ahead && has_ended;
     if !goes_ahead || account != job || results.is_none() {
+        results.iter_mut().for_each(|it| it.escrow = task.escrow_for(account, ledger));
         staged.results.get_or_insert((job, 0)).1 +=
             results.as_ref().map_or(0, TaskReport::results_bytes);
         match (staged.reports.last_mut(), results) {

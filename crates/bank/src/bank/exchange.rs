@@ -17,7 +17,7 @@ impl Bank {
                 && (self.ledger.has_returns() || self.sums.due(&self.directory).next().is_some())
     }
 
-    /// A bank that is new must also hear what is being cancelled, and who owns goals.
+    /// A bank that is new must also hear what is being cancelled, which escrows are firm, and who owns goals.
     pub(super) fn learn(&mut self, info: BankInfo) {
         let bank = info.id;
         let is_new = self.directory.get(bank).is_none();
@@ -32,6 +32,9 @@ impl Bank {
             };
             for &job in self.cancelled.accounts().iter().filter(is_home).filter(is_for_all) {
                 self.channels.with(bank).push(Lane::Credit, &Item::Cancel(job));
+            }
+            for escrow in self.escrows.own_firm() {
+                self.channels.with(bank).push(Lane::Credit, &Item::Firm(escrow));
             }
             for (job, part) in self.parts.with(Has::Owners).filter(|(job, _)| is_home(&job)) {
                 let owners = Item::Owners(job, part.goals.owners.clone());
@@ -104,7 +107,11 @@ impl Bank {
                 &self.directory,
                 &mut self.channels,
             ),
-            Item::Forget(account) => _ = self.cancelled.remove(&account),
+            Item::Firm(escrow) => self.escrows.note_firm(escrow),
+            Item::Forget(account) => {
+                self.cancelled.remove(&account);
+                self.escrows.forget(account);
+            }
             Item::Pause(job) => self.pauses.begin(job, self.events.unix_ms),
             Item::Dropping(job) => self.pauses.prolong(job, self.events.unix_ms),
             Item::SuccessElsewhere(site, sort, share) => {

@@ -4,19 +4,19 @@ use std::collections::BTreeMap;
 
 use allback_protocol::explain::{AccountKind, Explanation, Holder, HolderKind, Suspect};
 use allback_protocol::limits::FRONTIER_TASK_BYTES;
-use allback_protocol::{AccountId, BankId, WorkerId};
+use allback_protocol::{AccountId, WorkerId};
 
 use super::Bank;
 use super::audit::{Spot, visit_waiting};
 use super::events::Stamp;
 use super::holdings::Waiting;
-use super::identities::{Identities, Identity};
+use super::identities::Identity;
 
 /// Reading this many tasks, tables or shares takes some 20 ms.
 pub(crate) const QUICK_ITEMS: usize = 100_000;
 
 impl Spot<'_> {
-    fn describe(self, bank: BankId, identities: &Identities) -> (HolderKind, String) {
+    fn describe(self, Bank { id: bank, identities, escrows, .. }: &Bank) -> (HolderKind, String) {
         let identity = |id: WorkerId| {
             // Results that are sent ahead wait at their job's home, for a worker of any bank.
             let Some(Identity { profile, .. }) = identities.live.get(&id) else {
@@ -35,6 +35,7 @@ impl Spot<'_> {
             Spot::Load => (HolderKind::Staged, "a resume that has not finished".into()),
             Spot::Staged(id) => (HolderKind::Staged, identity(id)),
             Spot::Scope(id) => (HolderKind::Scope, format!("scope {id}")),
+            Spot::Escrow(id) => (HolderKind::Escrow, escrows.describe(id)),
             Spot::Shared => (HolderKind::Scope, "shared goals, and the scopes that wait".into()),
             Spot::Handle(id) => (HolderKind::Handle, identity(id)),
             Spot::Cut(job) => (HolderKind::Pin, format!("the suspension of job {job}")),
@@ -84,7 +85,7 @@ impl Bank {
         let (open_as, suspect) = (self.open_as(account), self.suspect(account));
         let mut explanation = Explanation { open_as, suspect, ..Explanation::new(account) };
         for (spot, (shares, seconds)) in spots {
-            let (kind, name) = spot.describe(self.id, &self.identities);
+            let (kind, name) = spot.describe(self);
             explanation.add(kind, Holder { bank: self.id, name, shares, seconds });
         }
         explanation
@@ -110,6 +111,7 @@ impl Bank {
     fn open_as(&self, account: AccountId) -> Option<AccountKind> {
         (self.jobs.is_open(account).then_some(AccountKind::Job))
             .or(self.scopes.contains(account).then_some(AccountKind::Scope))
+            .or(self.escrows.contains(account).then_some(AccountKind::Escrow))
             .or(self.catalog.contains(account).then_some(AccountKind::Table))
     }
 }

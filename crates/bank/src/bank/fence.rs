@@ -8,6 +8,7 @@ use allback_protocol::standing::FailedRun;
 use allback_protocol::status::{EventKind, Fence};
 use allback_protocol::task::Place;
 
+use super::escrows::Subject;
 use super::identities::Identities;
 use super::retries::Cost;
 use super::returned::Cause;
@@ -106,6 +107,7 @@ impl Bank {
     fn retire(&mut self, worker: WorkerId, fatal: Vec<FailedRun>) {
         let Some(mut identity) = self.identities.remove(worker) else { return };
         self.queues.note_change();
+        self.escrows.note_change(Subject::Putter(worker));
         // It may have lent any of its tables, and their borrowers may have lent them on.
         let (has_lent, mut held_back) = (identity.profile.inbox.is_some(), BTreeSet::new());
         let mut fatal = BTreeMap::from_iter(fatal.into_iter().map(|run| (run.task, run)));

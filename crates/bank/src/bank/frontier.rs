@@ -13,6 +13,7 @@ use super::Bank;
 use super::blobs::{Blobs, MissingBlob};
 use super::cancelled::Cancelled;
 use super::child_batch::ChildBatch;
+use super::escrows::Escrows;
 use super::identities::Identities;
 use super::job_part::JobParts;
 use super::sizes::{CLEANUPS, MemorySize, SizesByJob};
@@ -30,6 +31,7 @@ pub(crate) struct Frontier<'a> {
     identities: &'a Identities,
     parts: &'a JobParts,
     cancelled: &'a Cancelled,
+    escrows: &'a Escrows,
 }
 
 impl<'a> Frontier<'a> {
@@ -115,7 +117,8 @@ impl<'a> Frontier<'a> {
         let child_batches = self.identities.staged().flat_map(|(_, staged)| &staged.children);
         let stranded = self.identities.stranded.all().map(|(_, it)| it.task.memory_size());
         let spills = self.parts.spills().map(|(job, spill)| (job, spill.memory_bytes()));
-        child_batches.filter_map(ChildBatch::memory_size).chain(stranded).chain(spills)
+        let others = stranded.chain(spills).chain(self.escrows.sizes().iter());
+        child_batches.filter_map(ChildBatch::memory_size).chain(others)
     }
 }
 
@@ -141,8 +144,8 @@ impl Bank {
     }
 
     pub(crate) fn frontier(&self) -> Frontier<'_> {
-        let Bank { identities, parts, cancelled, .. } = self;
-        Frontier { identities, parts, cancelled }
+        let Bank { identities, parts, cancelled, escrows, .. } = self;
+        Frontier { identities, parts, cancelled, escrows }
     }
 
     /// What must go with a snapshot that is taken now, in order of id.
@@ -241,6 +244,7 @@ impl Bank {
         let ledger = &mut self.ledger;
         let waiting =
             self.parts.change(job, |it| it.goals.share(ledger).or_else(|| it.scopes.share(ledger)));
+        let waiting = waiting.or_else(|| self.escrows.share_of(job, ledger));
         if waiting.is_some() {
             return waiting;
         }

@@ -4,8 +4,9 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{BuildHasherDefault, Hasher};
 
+use allback_credit::Ledger;
 use allback_protocol::commit::Hindrance;
-use allback_protocol::{AccountId, ScopeId, TaskId};
+use allback_protocol::{AccountId, EscrowId, ScopeId, TaskId};
 use serde::{Deserialize, Serialize};
 
 use super::sizes::SizesByJob;
@@ -30,13 +31,16 @@ pub(crate) struct HeldTasks {
     /// How many each job has.
     #[serde(default)]
     counts: SizesByJob,
-    /// How many are in each scope.
+    /// How many are in each scope or escrow.
     scopes: BTreeMap<ScopeId, u32>,
     keyed: u32,
     #[serde(default)]
     sticky: u32,
     #[serde(default)]
     trail: u64,
+    /// The members of escrows that this entry has delivered, and that the worker has not claimed. Empty between entries.
+    #[serde(default)]
+    new_members: Vec<TaskId>,
 }
 
 impl HeldTasks {
@@ -118,7 +122,12 @@ impl HeldTasks {
     }
 
     /// Hands the worker a task. The server sends it, and sends it again until the worker has it.
-    pub(super) fn deliver(&mut self, mut task: Task, keyed: bool) {
+    pub(super) fn deliver(&mut self, task: Task, keyed: bool) {
+        self.new_members.extend(task.escrow().map(|_| TaskId::delivered(self.delivered)));
+        self.deliver_as_it_is(task, keyed);
+    }
+
+    fn deliver_as_it_is(&mut self, mut task: Task, keyed: bool) {
         task.keyed = keyed;
         self.keyed += u32::from(keyed);
         self.insert(TaskId::delivered(self.delivered), task);
@@ -128,7 +137,34 @@ impl HeldTasks {
     /// The same for a task that it has borrowed, and may have run already.
     pub(super) fn deliver_claimed(&mut self, task: Task, serial: u64) {
         self.claims.insert(TaskId::delivered(self.delivered), serial);
-        self.deliver(task, false);
+        self.deliver_as_it_is(task, false);
+    }
+
+    /// Takes the tasks that this entry has delivered out of the escrows that are firm. The worker has not seen them yet.
+    pub(super) fn shed_escrows(&mut self, is_firm: impl Fn(EscrowId) -> bool, ledger: &mut Ledger) {
+        while let Some(id) = self.new_members.pop() {
+            let task = self.by_id.get_mut(&id);
+            let Some(task) = task.filter(|it| it.escrow().is_some_and(&is_firm)) else { continue };
+            self.sizes.remove(task.memory_size());
+            let share = task.leave_escrow().expect("it was just seen");
+            self.sizes.add(task.memory_size());
+            self.count_out_of(share.account());
+            ledger.give_back(share);
+        }
+    }
+
+    /// Whether any is in this scope or escrow.
+    pub(super) fn has_member_of(&self, account: AccountId) -> bool {
+        self.scopes.contains_key(&account)
+    }
+
+    fn count_out_of(&mut self, account: AccountId) {
+        if let Entry::Occupied(mut members) = self.scopes.entry(account) {
+            *members.get_mut() -= 1;
+            if *members.get() == 0 {
+                members.remove();
+            }
+        }
     }
 
     pub(super) fn log(&mut self, task: Task) {
@@ -146,7 +182,9 @@ impl HeldTasks {
         }
         self.sizes.add(task.memory_size());
         self.counts.add((task.job(), 1));
-        task.scope().inspect(|&scope| *self.scopes.entry(scope).or_default() += 1);
+        for account in task.scope().into_iter().chain(task.escrow()) {
+            *self.scopes.entry(account).or_default() += 1;
+        }
         self.hindered.extend(task.trouble().map(|_| id));
         self.large.extend(task.is_large().then_some(id));
         self.sticky += u32::from(task.is_sticky());
@@ -160,12 +198,7 @@ impl HeldTasks {
         self.large.remove(&id);
         self.sizes.remove(task.memory_size());
         self.counts.remove((task.job(), 1));
-        if let Some(Entry::Occupied(mut members)) = task.scope().map(|it| self.scopes.entry(it)) {
-            *members.get_mut() -= 1;
-            if *members.get() == 0 {
-                members.remove();
-            }
-        }
+        task.scope().into_iter().chain(task.escrow()).for_each(|it| self.count_out_of(it));
         self.keyed -= u32::from(task.keyed);
         self.sticky -= u32::from(task.is_sticky());
         Some(task)
@@ -183,7 +216,7 @@ impl HeldTasks {
         self.sizes.iter().map(|(job, _)| job)
     }
 
-    /// Those of `accounts` that are the job or scope of one of these tasks.
+    /// Those of `accounts` that are the job, scope or escrow of one of these tasks.
     pub fn accounts_among(&self, accounts: &BTreeSet<AccountId>) -> Vec<AccountId> {
         let jobs = self.sizes.iter().map(|(job, _)| job).filter(|job| accounts.contains(job));
         // Either may have tens of thousands, so go through the smaller.

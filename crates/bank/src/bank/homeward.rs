@@ -1,5 +1,6 @@
-//! Takes a report to the home of its job or scope.
+//! Takes a report to the home of its job or scope, by way of its escrow if it has one.
 
+use allback_credit::Share;
 use allback_protocol::limits::MAX_JOB_RESULTS_BYTES;
 use allback_protocol::message::Lane;
 use allback_protocol::status::Verdict;
@@ -7,26 +8,29 @@ use allback_protocol::status::Verdict;
 use super::Bank;
 use super::channel::{BATCH_BYTES, Item};
 use super::early_results::Early;
+use super::escrows;
 use super::task_report::TaskReport;
 
 impl Bank {
-    pub(super) fn send_home(&mut self, mut report: TaskReport) {
+    pub(super) fn send_home(&mut self, report: TaskReport) {
         report.job.inspect(|&job| self.parts.stir(job));
+        let Some(mut report) = escrows::pass(self, report) else { return };
         if report.early.is_some() {
             return self.send_ahead(report);
         }
         let account = report.share.account();
-        if self.scopes.contains(account) {
+        let escrow = report.escrow.as_ref().map(Share::account);
+        if escrow.is_none() && self.scopes.contains(account) {
             return self.file_for_scope(report);
         }
-        if self.directory.answers_for(account) {
+        if escrow.is_none() && self.directory.answers_for(account) {
             return self.file_for_job(report);
         }
         let is_for_scope = report.job != Some(account);
         if is_for_scope {
             report.fit_to_scope(&mut self.ledger);
         }
-        let mut channel = self.channels.with(account.home());
+        let mut channel = self.channels.with(escrow.unwrap_or(account).home());
         // A job may have a second's worth of work waiting here, and its offers are promised in less.
         channel.let_offers_overtake(&mut report, &mut self.ledger);
         // While home is down no bound moves, so every task may offer. That alone must not shut the job's window.
@@ -48,7 +52,7 @@ impl Bank {
                 channel.push(Lane::Work, &Item::TaskReport(Box::new(part)));
             }
         }
-        if !report.outputs.is_empty() || report.failure.is_some() || report.ending.is_some() {
+        if !report.has_only_counts() {
             return channel.push(Lane::Work, &Item::TaskReport(Box::new(report)));
         }
         // Mere counts can wait, and add up meanwhile.

@@ -383,8 +383,7 @@ impl Identity {
             return Some(share);
         }
         let shares = self.tasks.iter_mut().filter_map(|(id, task)| {
-            let tables = &mut task.tables[task.is_scoped.into()..];
-            Some((id, tables.iter_mut().find(|share| share.account() == table)?))
+            Some((id, task.tables_mut().find(|share| share.account() == table)?))
         });
         shares.min_by_key(|&(id, _)| id).map(|(_, share)| share)
     }

@@ -20,7 +20,7 @@ use super::jobs::FirstTask;
 use super::pins::Pin;
 use super::remote_call::Purpose;
 use super::task::Task;
-use super::{Bank, Effect, homes, resume, rewind, settings};
+use super::{Bank, Effect, escrows, homes, resume, rewind, settings};
 
 impl Bank {
     pub(super) fn serve(&mut self, worker: WorkerId, role: Role, requests: Vec<Request>) {
@@ -102,7 +102,7 @@ impl Bank {
                 Ok(Reply::Ok)
             }
             Request::Ping => Ok(Reply::Ok),
-            Request::AwaitFirm(_) => Ok(Reply::Later),
+            Request::AwaitFirm(escrow) => escrows::await_firm(self, worker, escrow),
             Request::CheckFlush { task, name, digest, is_second } => {
                 let task = self.identities.committing(worker).tasks.get_mut(&task);
                 let Some(task) = task else { return Ok(Reply::Ok) };

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Bank;
 use super::channel::Item;
+use super::escrows::{self, Fate};
 use super::jobs::Job;
 use super::queues::banks_that_run;
 use super::task::Task;
@@ -28,6 +29,8 @@ const SPARE_ROOM: u32 = 256;
 const CLEANUP_PAUSES_MS: (u64, u64) = (2000, 3_600_000);
 /// So many of those last a day.
 const MOST_TIMES_PUT_OFF: u8 = 34;
+/// A task that is to be given up looks so often whether its escrow is firm.
+const ESCROW_PAUSE_MS: u64 = 250;
 const NOT_NAMED_AGAIN: &str = "\n  It was not replaced, since its last runs did not get to a call of `on_failure`. \
     A task that a checkpoint names must make that call itself.";
 
@@ -150,9 +153,22 @@ impl Bank {
     }
 
     pub(super) fn go_on(&mut self, next: Next, mut task: Task) {
-        let job = task.job();
+        escrows::shed(self, &mut task);
+        let (job, fate) = (task.job(), task.escrow().map(|escrow| (escrow, self.fate(escrow))));
         let history = task.history.get_or_insert_default();
         match next {
+            // A task that may turn out never to have been spawned cannot fail its job, or be parked.
+            Next::End if matches!(fate, Some((_, Fate::Open | Fate::Void))) => {
+                history.next = Some(next);
+                let until_ms = (self.clock.now_ms() + 1).next_multiple_of(ESCROW_PAUSE_MS);
+                self.queues.set_aside.pause(&mut self.parts, task, until_ms);
+            }
+            Next::End if fate.is_some() => {
+                let reason = fate.map(|(lost, _)| escrows::why_unknown(self, lost));
+                let reason = reason.expect("it was just seen");
+                escrows::fail_job(self, &mut task, reason);
+                self.drop_task(task);
+            }
             Next::Try | Next::TryHere => self.aim(task, next == Next::Try),
             Next::Pardon => {
                 history.pardon();

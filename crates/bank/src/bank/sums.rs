@@ -8,7 +8,7 @@ use std::collections::btree_map::Entry;
 
 use allback_credit::{Credit, Issuer, Ledger, Return, Share};
 use allback_protocol::message::Lane;
-use allback_protocol::{AccountId, BankId, JobId};
+use allback_protocol::{AccountId, BankId, EscrowId, JobId};
 use serde::{Deserialize, Serialize};
 
 use super::channel::{Channels, Item};
@@ -27,6 +27,9 @@ pub(super) struct Sums {
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Owed {
     counts: BTreeMap<AccountId, TaskReport>,
+    /// Those that are to wait in an escrow of that bank.
+    #[serde(default)]
+    escrowed: BTreeMap<(EscrowId, AccountId), TaskReport>,
     returns: BTreeMap<(AccountId, Issuer), Return>,
     #[serde(default)]
     slot_us: BTreeMap<JobId, u64>,
@@ -34,7 +37,7 @@ struct Owed {
 
 impl Owed {
     fn len(&self) -> usize {
-        self.slot_us.len() + self.counts.len() + self.returns.len()
+        self.slot_us.len() + self.counts.len() + self.escrowed.len() + self.returns.len()
     }
 
     fn pop(&mut self) -> Option<Item> {
@@ -42,7 +45,9 @@ impl Owed {
         if let Some((job, slot_us)) = self.slot_us.pop_first() {
             return Some(Item::Cost(job, slot_us));
         }
-        let counts = self.counts.pop_first().map(|(_, report)| Item::TaskReport(Box::new(report)));
+        let counts = self.counts.pop_first().map(|(_, report)| report);
+        let counts = counts.or_else(|| Some(self.escrowed.pop_first()?.1));
+        let counts = counts.map(|report| Item::TaskReport(Box::new(report)));
         counts.or_else(|| Some(Item::Return(self.returns.pop_first()?.1)))
     }
 }
@@ -50,17 +55,18 @@ impl Owed {
 impl Sums {
     /// Takes a report that has nothing but counts.
     pub fn add_counts(&mut self, report: TaskReport, ledger: &mut Ledger) {
-        let account = report.share.account();
-        match self.by_bank.entry(account.home()).or_default().counts.entry(account) {
-            Entry::Vacant(entry) => _ = entry.insert(report),
-            Entry::Occupied(mut sum) => {
-                sum.get_mut().marks += report.marks;
-                sum.get_mut().tally.merge(report.tally);
-                sum.get_mut().counters.merge(&report.counters);
-                sum.get_mut().has_overflowed |= report.has_overflowed;
-                sum.get_mut().slot_us = sum.get().slot_us.saturating_add(report.slot_us);
-                report.discard(ledger);
+        fn add<K: Ord>(sum: Entry<K, TaskReport>, report: TaskReport, ledger: &mut Ledger) {
+            match sum {
+                Entry::Vacant(entry) => _ = entry.insert(report),
+                Entry::Occupied(mut sum) => sum.get_mut().add_counts(report, ledger),
             }
+        }
+        let (account, escrow) =
+            (report.share.account(), report.escrow.as_ref().map(Share::account));
+        let owed = self.by_bank.entry(escrow.unwrap_or(account).home()).or_default();
+        match escrow {
+            None => add(owed.counts.entry(account), report, ledger),
+            Some(escrow) => add(owed.escrowed.entry((escrow, account)), report, ledger),
         }
     }
 
@@ -112,7 +118,8 @@ impl Sums {
     /// All the credit here, with the bank that it is for.
     pub fn credit(&self) -> impl Iterator<Item = (BankId, Credit)> {
         self.by_bank.iter().flat_map(|(&bank, owed)| {
-            let shares = owed.counts.values().flat_map(TaskReport::shares).map(Share::credit);
+            let reports = owed.counts.values().chain(owed.escrowed.values());
+            let shares = reports.flat_map(TaskReport::shares).map(Share::credit);
             shares.chain(owed.returns.values().map(Return::credit)).map(move |it| (bank, it))
         })
     }

@@ -13,7 +13,7 @@ use allback_protocol::status::Suspect;
 use allback_protocol::suspension::records;
 use allback_protocol::task::{Delivery, Family, Kind, Label, Place, Spawn, StickyKey, Tie};
 use allback_protocol::wait::Need;
-use allback_protocol::{BankId, JobId, ScopeId, TaskId, WorkerId};
+use allback_protocol::{AccountId, BankId, EscrowId, JobId, ScopeId, TaskId, WorkerId};
 use allback_sched::retry::Tries;
 use allback_sched::tuning::FREE_TRIES;
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,9 @@ pub(crate) struct Task<J = Share> {
     /// So is its hold on its scope, which comes first here if it `is_scoped`.
     pub tables: SmallVec<[Share; 2]>,
     pub is_scoped: bool,
+    /// So is its hold on its [escrow](super::escrows), which comes next. That stays here while it waits.
+    #[serde(default)]
+    pub escrowed: Escrowed,
     pub kind: Kind,
     pub depth: u32,
     pub priority: i32,
@@ -64,6 +67,16 @@ pub(crate) struct Task<J = Share> {
     pub payload: Box<[u8]>,
     /// Most tasks have none, and pay one pointer for it.
     pub history: Option<Box<History>>,
+}
+
+/// Whether a task is in an escrow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Escrowed {
+    #[default]
+    No,
+    Yes,
+    /// So is all of its scope, whose reports therefore need not wait.
+    WithScope,
 }
 
 /// Where a task's parent ran, or where it was last hindered. The flag fits in what a `WorkerId` pads.
@@ -143,6 +156,9 @@ pub(crate) struct History {
     /// Its key, if it is [sticky](super::sticky). Few are, so this is kept here.
     #[serde(default)]
     pub sticky: Option<StickyKey>,
+    /// Whether it runs because its [escrow](super::escrows) was void.
+    #[serde(default)]
+    pub is_understudy: bool,
 }
 
 /// A task, and where it would like to run.
@@ -151,12 +167,14 @@ pub(crate) type Placed = (Place, Task);
 impl<J> Task<J> {
     /// Swaps what stands for its job.
     pub(super) fn with_job<K>(self, job: K) -> (Task<K>, J) {
-        let Task { tables, is_scoped, kind, depth, priority, family, mark, born, .. } = self;
+        let Task { tables, is_scoped, escrowed, kind, depth, priority, family, mark, born, .. } =
+            self;
         let Task { job: old, keyed, is_reader, since, payload, history, .. } = self;
         let task = Task {
             job,
             tables,
             is_scoped,
+            escrowed,
             kind,
             depth,
             priority,
@@ -175,8 +193,6 @@ impl<J> Task<J> {
     /// What a suspended job keeps of it, as a member of `scope`.
     pub(super) fn record(&self, scope: Option<ScopeId>) -> records::Task {
         let &Task {
-            ref tables,
-            is_scoped,
             kind,
             depth,
             priority,
@@ -184,6 +200,10 @@ impl<J> Task<J> {
             mark,
             ref payload,
             ref history,
+            // Its references are all that is kept of these.
+            tables: _,
+            is_scoped: _,
+            escrowed: _,
             // These say where it is or has been.
             job: _,
             born: _,
@@ -191,7 +211,7 @@ impl<J> Task<J> {
             is_reader: _,
             since: _,
         } = self;
-        let tables = tables[is_scoped.into()..].iter().map(Share::account).collect();
+        let tables = self.references().iter().map(Share::account).collect();
         let (payload, history) = (payload.to_vec(), history.as_ref().map(|it| it.record().into()));
         records::Task { kind, payload, tables, scope, depth, priority, family, mark, history }
     }
@@ -203,6 +223,31 @@ impl<J> Task<J> {
     /// Takes it out of its scope.
     pub fn leave_scope(&mut self) -> Option<Share> {
         std::mem::take(&mut self.is_scoped).then(|| self.tables.remove(0))
+    }
+
+    pub fn escrow(&self) -> Option<EscrowId> {
+        (self.escrowed != Escrowed::No).then(|| self.tables[usize::from(self.is_scoped)].account())
+    }
+
+    /// Whether its scope was opened inside its escrow.
+    pub fn has_own_scope(&self) -> bool {
+        self.escrowed == Escrowed::WithScope
+    }
+
+    /// Takes it out of its escrow.
+    pub fn leave_escrow(&mut self) -> Option<Share> {
+        (std::mem::take(&mut self.escrowed) != Escrowed::No)
+            .then(|| self.tables.remove(self.is_scoped.into()))
+    }
+
+    /// How many of its `tables` are not those of tables.
+    pub fn first_reference(&self) -> usize {
+        usize::from(self.is_scoped) + usize::from(self.escrowed != Escrowed::No)
+    }
+
+    /// Its shares of tables.
+    pub fn references(&self) -> &[Share] {
+        &self.tables[self.first_reference()..]
     }
 
     /// Its priority and depth, by which it waits.
@@ -310,6 +355,7 @@ impl History {
             shuns_doubted: _,
             outgrowth: _,
             last_fence: _,
+            is_understudy: _,
             // A clean-up is in no job that could be suspended.
             is_cleanup: _,
             is_set_apart: _,
@@ -345,11 +391,17 @@ impl Task {
     /// Accepts a spawn, with shares from `pool`.
     pub fn accept(spawn: &Spawn, born: WorkerId, pool: &mut Pool, ledger: &mut Ledger) -> Task {
         let Label { job, scope, kind, depth, priority, family, extra_slots, .. } = spawn.label;
-        let tables = scope.iter().chain(&spawn.tables);
+        let Label { escrow, has_own_scope, .. } = spawn.label;
+        let tables = scope.iter().chain(&escrow).chain(&spawn.tables);
         Task {
             job: pool.withdraw(ledger, job),
             tables: tables.map(|&account| pool.withdraw(ledger, account)).collect(),
             is_scoped: scope.is_some(),
+            escrowed: match escrow {
+                None => Escrowed::No,
+                Some(_) if has_own_scope && scope.is_some() => Escrowed::WithScope,
+                Some(_) => Escrowed::Yes,
+            },
             kind,
             depth,
             priority,
@@ -392,6 +444,7 @@ impl Task {
             job,
             tables: tables.into(),
             is_scoped: false,
+            escrowed: Escrowed::No,
             kind,
             depth: 0,
             priority: 0,
@@ -433,6 +486,20 @@ impl Task {
         left
     }
 
+    /// Puts it in an escrow that is inside its scope, and gives its share of the one that it was in.
+    pub fn enter_escrow(&mut self, escrow: Share) -> Option<Share> {
+        let left = self.leave_escrow();
+        self.tables.insert(self.is_scoped.into(), escrow);
+        self.escrowed = Escrowed::Yes;
+        left
+    }
+
+    /// A share of the escrow in which its report for `account` must wait, if there is one.
+    pub fn escrow_for(&mut self, account: AccountId, ledger: &mut Ledger) -> Option<Share> {
+        self.escrow().filter(|_| account == self.job() || !self.has_own_scope())?;
+        Some(ledger.split(&mut self.tables[usize::from(self.is_scoped)]))
+    }
+
     /// Whether it should rather wait than run near where it has failed. A suspect may need a whole worker to
     /// empty, so at first it takes any that is idle. But such tries may not count, and each costs a process.
     pub fn keeps_away(&self) -> bool {
@@ -463,8 +530,8 @@ impl Task {
         Label {
             job: self.job(),
             scope: self.scope(),
-            escrow: None,
-            has_own_scope: false,
+            escrow: self.escrow(),
+            has_own_scope: self.has_own_scope(),
             kind,
             depth,
             priority,
@@ -496,21 +563,23 @@ impl Task {
                 .as_ref()
                 .filter(|_| self.flushes() > 0)
                 .map(|it| it.flushed_as),
-            puts_wait: false,
+            // An understudy is made from what its worker knows, and would lose the history.
+            puts_wait: self.history.is_some(),
             keeps_failing: self
                 .history
                 .as_ref()
                 .is_some_and(|it| it.errors.saturating_add(it.hindered.0) >= FREE_TRIES),
             hindered: self.hindered().try_into().unwrap_or(u8::MAX),
             claim,
-            tables: self.tables[self.is_scoped.into()..].iter().map(Share::account).collect(),
+            tables: self.references().iter().map(Share::account).collect(),
             payload: &self.payload,
         }
     }
 
     /// Its shares of tables.
     pub fn tables_mut(&mut self) -> impl Iterator<Item = &mut Share> {
-        self.tables[self.is_scoped.into()..].iter_mut()
+        let first = self.first_reference();
+        self.tables[first..].iter_mut()
     }
 
     pub fn shares(&self) -> impl Iterator<Item = &Share> {

@@ -17,6 +17,9 @@ use super::task::Task;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct TaskReport {
     pub share: Share,
+    /// Of the [escrow](super::escrows) in which it must wait first.
+    #[serde(default)]
+    pub escrow: Option<Share>,
     /// The job in whose turn it travels. A scope's report without results may not know.
     pub job: Option<JobId>,
     /// What it adds to the [sum](super::marks) of its job or scope.
@@ -72,6 +75,7 @@ impl TaskReport {
         TaskReport {
             job: Some(share.account()),
             share,
+            escrow: None,
             marks: Mark::ZERO,
             tally,
             slot_us: 0,
@@ -84,6 +88,27 @@ impl TaskReport {
             is_expendable: false,
             early: None,
         }
+    }
+
+    /// An empty report that goes the same way.
+    pub fn sibling(&mut self, ledger: &mut Ledger) -> TaskReport {
+        let escrow = self.escrow.as_mut().map(|share| ledger.split(share));
+        TaskReport { job: self.job, escrow, ..TaskReport::empty(ledger.split(&mut self.share)) }
+    }
+
+    /// Whether it may be added up with others.
+    pub fn has_only_counts(&self) -> bool {
+        self.outputs.is_empty() && self.failure.is_none() && self.ending.is_none()
+    }
+
+    /// Takes such a report that goes the same way.
+    pub fn add_counts(&mut self, more: TaskReport, ledger: &mut Ledger) {
+        self.marks += more.marks;
+        self.tally.merge(more.tally);
+        self.counters.merge(&more.counters);
+        self.has_overflowed |= more.has_overflowed;
+        self.slot_us = self.slot_us.saturating_add(more.slot_us);
+        more.discard(ledger);
     }
 
     /// Tells a scope that one of its tasks will never finish.
@@ -104,12 +129,13 @@ impl TaskReport {
 
     /// Gives a report its shares, from `pool`.
     pub fn accept(report: Report, job: JobId, pool: &mut Pool, ledger: &mut Ledger) -> TaskReport {
-        let Report { account, marks, tally, counters, outputs, cancels, .. } = report;
+        let Report { account, escrow, marks, tally, counters, outputs, cancels, .. } = report;
         let tables = outputs.iter().flat_map(|output| &output.tables);
         let tables = tables.map(|&table| pool.withdraw(ledger, table)).collect();
         let (share, ending) = (pool.withdraw(ledger, account), cancels.map(|_| Ending::Cancelled));
         TaskReport {
             job: Some(job),
+            escrow: escrow.map(|escrow| pool.withdraw(ledger, escrow)),
             marks,
             tally,
             counters,
@@ -123,9 +149,7 @@ impl TaskReport {
     /// Moves the results after the first `len` into a report of their own, if there are any.
     pub fn split_off(&mut self, len: usize, ledger: &mut Ledger) -> Option<TaskReport> {
         let (outputs, tables) = split_off(&mut self.outputs, &mut self.tables, len);
-        let empty =
-            (!outputs.is_empty()).then(|| TaskReport::empty(ledger.split(&mut self.share)))?;
-        Some(TaskReport { job: self.job, outputs, tables, ..empty })
+        (!outputs.is_empty()).then(|| TaskReport { outputs, tables, ..self.sibling(ledger) })
     }
 
     /// Takes more results of the same run, for the same scope.
@@ -151,13 +175,11 @@ impl TaskReport {
 
     /// Moves the results into reports of their own, each of which stops growing at `enough_bytes`.
     pub fn split_results(&mut self, enough_bytes: usize, ledger: &mut Ledger) -> Vec<TaskReport> {
-        let (mut parts, mut room, mut tables) = (Vec::new(), 0, self.tables.drain(..));
-        for output in self.outputs.drain(..) {
+        let (mut parts, mut room) = (Vec::new(), 0);
+        let mut tables = std::mem::take(&mut self.tables).into_iter();
+        for output in std::mem::take(&mut self.outputs) {
             if room == 0 {
-                parts.push(TaskReport {
-                    job: self.job,
-                    ..TaskReport::empty(ledger.split(&mut self.share))
-                });
+                parts.push(self.sibling(ledger));
                 room = enough_bytes;
             }
             room = room.saturating_sub(output_bytes(&output));
@@ -212,9 +234,7 @@ impl TaskReport {
             to.1.extend(shares.by_ref().take(output.tables.len()));
             to.0.push(output);
         }
-        let empty =
-            (!outputs.is_empty()).then(|| TaskReport::empty(ledger.split(&mut self.share)))?;
-        Some(TaskReport { job: self.job, outputs, tables, ..empty })
+        (!outputs.is_empty()).then(|| TaskReport { outputs, tables, ..self.sibling(ledger) })
     }
 
     /// Drops the results, and has the report tell its home that there were too many.
@@ -224,12 +244,13 @@ impl TaskReport {
     }
 
     pub fn shares(&self) -> impl Iterator<Item = &Share> {
-        self.tables.iter().chain([&self.share])
+        self.tables.iter().chain([&self.share]).chain(&self.escrow)
     }
 
     /// Gives back the shares of a report that has been filed, or must not arrive.
     pub fn discard(self, ledger: &mut Ledger) {
-        self.tables.into_iter().chain([self.share]).for_each(|share| ledger.give_back(share));
+        let shares = self.tables.into_iter().chain([self.share]).chain(self.escrow);
+        shares.for_each(|share| ledger.give_back(share));
     }
 }
 

@@ -49,6 +49,7 @@ impl Bank {
             cancelled: _,
             scopes: _,
             audiences: _,
+            escrows: _,
             names: _,
             epochs: _,
             unfinished: _,

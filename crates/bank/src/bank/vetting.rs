@@ -7,7 +7,7 @@ use allback_protocol::commit::{Commit, Request};
 use allback_protocol::credential::Role;
 use allback_protocol::limits::{MAX_COMMIT_BYTES, MAX_PAYLOAD_BYTES, MAX_REQUESTED_REFERENCES};
 use allback_protocol::task::{Output, Spawn};
-use allback_protocol::{AccountId, TaskId, codec};
+use allback_protocol::{AccountId, EscrowId, TaskId, codec};
 
 use super::identities::{Identity, ShareSource};
 
@@ -31,6 +31,8 @@ pub(crate) enum Breach {
     Commit(usize),
     #[error("it names more tables than any worker or client does in one commit")]
     TooManyTables,
+    #[error("it did what cannot be undone in escrow {0}, which is not known to be firm")]
+    NotFirm(EscrowId),
     #[error("{0}")]
     FoundByLeader(String),
 }
@@ -49,6 +51,23 @@ pub(crate) fn read_commit(role: Role, bytes: &[u8]) -> Result<Commit<'_>, Breach
     } else {
         Ok(commit)
     }
+}
+
+/// Looks that whatever cannot be undone comes from tasks whose escrows have settled.
+pub(super) fn check_settled(
+    identity: &Identity,
+    commit: &Commit,
+    is_settled: impl Fn(EscrowId) -> bool,
+) -> Result<(), Breach> {
+    let ahead = commit.staged.iter().filter(|part| part.goes_ahead).map(|part| part.parent);
+    let flushed = commit.flushed.iter().map(|&(parent, ..)| parent);
+    let ids: BTreeSet<_> = ahead.chain(flushed).chain(commit.heirs.iter().map(|it| it.0)).collect();
+    let of_held = ids.iter().filter_map(|id| identity.tasks.get(id)?.escrow());
+    let logged = (identity.tasks.logged()..).map(TaskId::local).zip(&commit.logged);
+    let of_logged = logged.filter_map(|(id, it)| it.label.escrow.filter(|_| ids.contains(&id)));
+    let of_goals = spawns(commit).filter_map(|it| it.label.escrow.filter(|_| it.place.is_goal()));
+    let unsettled = of_held.chain(of_logged).chain(of_goals).find(|&escrow| !is_settled(escrow));
+    unsettled.map_or(Ok(()), |escrow| Err(Breach::NotFirm(escrow)))
 }
 
 /// Tells `pool` what the commit wants, and finds a source for all of it. It moves no credit.
@@ -76,9 +95,10 @@ fn want_shares(commit: &Commit, pool: &mut Pool) -> Result<(), Breach> {
         if too_large(spawn.payload.get(wrapping..).unwrap_or_default(), &spawn.tables) {
             return Err(Breach::Oversized);
         }
-        pool.want(spawn.label.job);
-        spawn.label.scope.iter().chain(&spawn.tables).for_each(|&account| pool.want(account));
+        spawn.label.accounts().for_each(|account| pool.want(account));
+        spawn.tables.iter().for_each(|&table| pool.want(table));
     }
+    commit.reports.iter().filter_map(|report| report.escrow).for_each(|it| pool.want(it));
     let reports = commit.reports.iter().map(|report| (report.account, &report.outputs));
     let parts = commit.staged.iter().map(|part| (part.account, &part.outputs));
     for (account, outputs) in reports.chain(parts.filter(|(_, outputs)| !outputs.is_empty())) {

@@ -170,7 +170,7 @@ impl WorkerLink {
             }
             // A task may be handed out before its turn to be dropped comes.
             let labels = tasks.iter().map(|task| task.label);
-            let accounts = labels.flat_map(|label| label.scope.into_iter().chain([label.job]));
+            let accounts = labels.flat_map(|label| label.accounts());
             self.watcher.tell(
                 links,
                 self.link,

@@ -302,6 +302,9 @@ impl Bank {
             }
             self.windows.hear(bank, Default::default());
         }
+        if stage.is_loss() {
+            self.escrows.lose(bank);
+        }
         if stage.is_complete() && self.id == BankId::FIRST {
             self.ledger.inherit(bank);
             bequest::inherit(self, bank, stage);
@@ -309,7 +312,8 @@ impl Bank {
             self.channels.park(self.id);
             // The bank may have closed a cancelled scope, and not told everyone.
             let is_over = |id: &AccountId| {
-                id.home() == bank && !self.scopes.contains(*id) && !self.jobs.is_open(*id)
+                let is_here = self.scopes.contains(*id) || self.escrows.contains(*id);
+                id.home() == bank && !is_here && !self.jobs.is_open(*id)
             };
             self.cancelled.retain(|id| !is_over(id) || self.catalog.is_orphan(*id));
             let scopes =
@@ -342,7 +346,7 @@ impl Bank {
         for (lane, item) in items {
             match item {
                 // The successor has had its own.
-                Item::Cancel(_) | Item::Forget(_) | Item::Windows(_) => {}
+                Item::Cancel(_) | Item::Firm(_) | Item::Forget(_) | Item::Windows(_) => {}
                 Item::Owners(..) | Item::ForgetGoals(_) => {}
                 Item::Pause(_) | Item::Dropping(_) => {}
                 // Every bank says all of that anew after a removal.

@@ -24,6 +24,7 @@ use crate::bank::channel::{Channels, Item};
 use crate::bank::contents::Contents;
 use crate::bank::deferred::Budget;
 use crate::bank::directory::Directory;
+use crate::bank::escrows::Subject;
 use crate::bank::job_part::JobParts;
 use crate::bank::scopes::Moving;
 
@@ -43,6 +44,8 @@ pub(in crate::bank) struct TransferredAccount {
     scope: Option<Moving>,
     #[serde(default)]
     job: Option<bequest::Record>,
+    #[serde(default)]
+    is_escrow: bool,
 }
 
 impl TransferredAccount {
@@ -164,6 +167,7 @@ impl Bank {
                 if self.identities.live.is_empty() && self.identities.stranded.is_empty() =>
             {
                 self.tell_first_bank(RemovalMessage::Vacated);
+                self.escrows.note_change(Subject::Bank(self.id));
                 Some(Stage::Vacated)
             }
             Stage::Vacated if self.is_handing_over() => {
@@ -211,6 +215,7 @@ impl Bank {
             // No task follows the accounts. One that still waits, in whichever queue, would end with this bank.
             if budget.is_spent()
                 || self.queues.len(&self.parts) > 0
+                || self.escrows.open() > 0
                 || self.has_deferred_work()
                 || !self.channels.is_done_with_third_banks()
             {
@@ -241,7 +246,8 @@ impl Bank {
                 (self.scopes.remove(&mut self.parts, account), self.jobs.counted_bytes());
             let job = bequest::take_record(self, account);
             budget.spend(0, (jobs_bytes - self.jobs.counted_bytes()).min(MAX_PAYLOAD_BYTES));
-            let transfer = TransferredAccount { books, record, contents, scope, job };
+            let is_escrow = self.escrows.hand_over(account);
+            let transfer = TransferredAccount { books, record, contents, scope, job, is_escrow };
             let bytes = transfer.scope.as_ref().map_or(0, Moving::bytes)
                 + transfer.contents.as_ref().map_or(0, Contents::bytes);
             budget.spend(TRANSFER_UNITS + transfer.shares().count(), bytes);
@@ -288,10 +294,13 @@ impl Bank {
     /// The account cannot close here until the retirement is complete: its returns are parked.
     pub(super) fn accept_transfer(
         &mut self,
-        TransferredAccount { books, record, contents, scope, job }: TransferredAccount,
+        TransferredAccount { books, record, contents, scope, job, is_escrow }: TransferredAccount,
     ) {
         let account = books.account();
         self.ledger.adopt(books);
+        if is_escrow {
+            self.escrows.adopt(account);
+        }
         if record.is_some() {
             self.catalog.adopt(account, record);
         }

@@ -16,6 +16,7 @@ use allback_protocol::status::{EventKind, Verdict};
 
 use super::RemovalMessage;
 use super::recounter::Recounter;
+use crate::bank::escrows;
 use crate::{Bank, Halt};
 
 /// Reading a book, reporting it or writing it off takes about as long as dropping this many tasks.
@@ -61,8 +62,10 @@ impl Bank {
             Err(surplus) => return self.halt_for(surplus),
         };
         for account in losses.iter().map(Loss::account).filter(|id| lost.contains(&id.home())) {
-            // Nobody is left who knows whether it is a table, a scope or a job.
-            let has_arrived = self.scopes.contains(account) || self.jobs.contains(account);
+            // Nobody is left who knows whether it is a table, a scope, an escrow or a job.
+            let has_arrived = self.scopes.contains(account)
+                || self.jobs.contains(account)
+                || self.escrows.contains(account);
             if !self.catalog.contains(account) && !has_arrived {
                 self.catalog.adopt(account, None);
             }
@@ -111,6 +114,9 @@ impl Bank {
                 all.fail(account, reason, &mut self.ledger)
             });
             failure.into_iter().for_each(|report| self.send_home(report));
+        } else if self.escrows.contains(account) {
+            // Whatever held this share has lost one of its job too.
+            escrows::revoke(self, account);
         } else if self.catalog.contains(account) || self.catalog.is_orphan(account) {
             self.ledger.issue(account).into_iter().for_each(|it| {
                 self.epochs.hold_back_everywhere(
