@@ -1142,3 +1142,64 @@ fn no_disk_goes_on_the_strength_of_unread_copies_though_the_operator_cannot_name
     bank.reads_copies = true;
     assert_eq!([(); 3].map(|()| ask(&mut bank))[2], Some(0));
 }
+
+fn answers(actions: Vec<Action>) -> Vec<(u32, Answer)> {
+    let answer = |action| match action {
+        Action::Send(to, FromCatalog::Answer(_, answer)) => Some((to.serial, answer)),
+        _ => None,
+    };
+    actions.into_iter().filter_map(answer).collect()
+}
+
+#[test]
+fn a_reader_that_comes_before_the_save_hears_of_the_putter_and_then_of_the_sources_unasked() {
+    let (mut bank, early) = (Bank::with_a_table(), table(1));
+    bank.catalog.reserve_id(early);
+    assert_eq!(answers(bank.tell(5, ToCatalog::Find(early))), []);
+    let saving = ToCatalog::Saving { table: early, is_obstructed: false };
+    let unsaved = Answer::Unsaved { putter: worker(4), is_obstructed: false };
+    assert_eq!(answers(bank.tell(4, saving.clone())), [(5, unsaved.clone())]);
+    for _ in 0..40 {
+        bank.wait(Time::from_millis(500));
+        bank.tell(4, saving.clone());
+        assert_eq!(answers(bank.tell(6, ToCatalog::Locate(early))), [(6, unsaved.clone())]);
+    }
+    assert_eq!(bank.placer.missed().count(), 0, "no operator is needed");
+
+    let change = Change::Saved(Copies { table: early, digest: DIGEST, disks: vec![DiskId(4)] });
+    bank.catalog.apply(change.clone());
+    bank.placer.handle_applied(&change, &bank.catalog);
+    let told = answers(bank.wait(Time::ZERO));
+    assert!(matches!(told[..], [(5, Answer::Sources { .. }), (6, Answer::Sources { .. })]));
+}
+
+#[test]
+fn a_putter_is_taken_to_be_gone_only_after_a_silence_that_the_leader_has_listened_to() {
+    let (mut bank, early) = (Bank::with_a_table(), table(1));
+    bank.catalog.reserve_id(early);
+    bank.tell(4, ToCatalog::Saving { table: early, is_obstructed: true });
+    bank.now += Time::from_secs(20);
+    bank.wait(Time::ZERO);
+    let unsaved = Answer::Unsaved { putter: worker(4), is_obstructed: true };
+    assert_eq!(answers(bank.tell(5, ToCatalog::Find(early))), [(5, unsaved)]);
+    bank.wait(Time::from_secs(5));
+    assert_eq!(answers(bank.tell(5, ToCatalog::Find(early))), [(5, Answer::Forsaken)]);
+
+    let record = bank.catalog.close(early).unwrap();
+    bank.placer.handle_closed(early, record, bank.now);
+    assert!(
+        bank.wait(Time::ZERO).contains(&Action::Send(worker(4), FromCatalog::Free(vec![early])))
+    );
+    assert_eq!(bank.placer.remembered(), 0);
+}
+
+#[test]
+fn a_save_is_given_up_on_record_unless_it_has_succeeded() {
+    let (mut bank, saved, early) = (Bank::with_a_table(), table(0), table(1));
+    bank.catalog.reserve_id(early);
+    assert_eq!(bank.tell(4, ToCatalog::GivenUp(early)), [Action::Propose(Change::GivenUp(early))]);
+    [saved, early].into_iter().for_each(|it| bank.catalog.apply(Change::GivenUp(it)));
+    assert_eq!([saved, early].map(|it| bank.catalog.get(it).unwrap().is_given_up), [false, true]);
+    assert_eq!(answers(bank.tell(4, ToCatalog::GivenUp(early))), [(4, Answer::GivenUp)]);
+    assert_eq!(answers(bank.tell(5, ToCatalog::Find(early))), [(5, Answer::GivenUp)]);
+}

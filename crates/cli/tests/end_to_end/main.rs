@@ -25,6 +25,7 @@ mod docs;
 mod downloads;
 mod drains;
 mod duplicate_disks;
+mod early_puts;
 mod early_results;
 mod estate;
 mod explain;

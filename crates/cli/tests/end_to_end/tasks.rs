@@ -52,6 +52,7 @@ fn worker_program() {
             .task::<crate::resuming::Field>()
             .task::<Small>()
             .task::<Handover>()
+            .task::<crate::early_puts::Early>()
             .task::<Wrapper>()
             .task::<Courier>()
             .task::<Search>()
