@@ -102,6 +102,7 @@ All the decisions follow by subject.
 - [A reserve of tasks at each bank](reserves.md): tried against frozen leaders, and left out.
 - [Stubs](stubs.md): a task is lent at once, though its new table fits in no datagram.
 - [Unsaved tables that are never nested](flat-unsaved-tables.md): much less to go wrong, and slower chains.
+- [Large puts that return at once](puts-that-return.md): which references are doubted, which calls wait, and saves that fail.
 - [One put](one-put.md) for a table of any size: only the run that needs it is held until it is saved.
 - [Slowing down without collapse](overload.md): eight ways in which a shortage of cores made more work.
 - [When cores are the limit](when-cores-are-the-limit.md): what a blocking task costs, and twelve attempts to make it less.
