@@ -253,10 +253,13 @@ fn a_job_ends_though_none_of_its_tables_can_be_saved_and_their_saves_stop() {
 #[test]
 fn a_reader_goes_to_the_putter_if_its_type_seldom_reads() {
     let stuck = Stuck::new("");
-    done(&stuck.submit("warm", vec![Comb(Vec::new())]));
     let (putter, reader) = (stuck.trace("putter"), stuck.trace("reader"));
-    let read = Away(vec![Note(reader.clone()), Read]);
-    expect_reads(&stuck.submit("job", vec![Put, Note(putter.clone()), read]), 1);
+    let (gate, read) = (Gate::new(&stuck.turn, "gate"), Away(vec![Note(reader.clone()), Read]));
+    let put = Spawn(vec![Wait(gate.clone()), Put, Note(putter.clone()), read]);
+    let job = stuck.submit("job", vec![Comb(Vec::new()), put]);
+    eventually("both workers know the type", || job.status().unwrap().tally.finished == 65);
+    gate.open();
+    expect_reads(&job, 1);
     assert!(matches!(reader.pids()[..], [there, here] if there != here && here == putter.first()));
 }
 
