@@ -64,8 +64,15 @@ impl Right {
     }
 
     pub fn spend(self) -> Result<(), Error> {
+        // Without the note, the next process could not find a right that a kill had left, but an image could.
+        self.destroy()?;
         // Even if it comes back after a power loss, the note alone entitles to nothing.
         _ = fs::remove_file(&self.note);
+        // An operator may have renewed it in between.
+        self.destroy()
+    }
+
+    fn destroy(&self) -> Result<(), Error> {
         if let Err(error) = fs::remove_file(&self.path)
             && self.is_held()
         {

@@ -29,13 +29,60 @@ fn an_image_of_a_new_banks_folder_founds_it_only_if_an_operator_says_so() {
     (0..3).for_each(|n| fs::remove_dir_all(dir(n)).unwrap());
     fs::rename(turn.path("image"), dir(0)).unwrap();
     let _replicas = start();
-    within(60, "it says what it waits for", || {
-        let status = run(&mut allback(&format!("status --json --connect-timeout 2s --join {all}")));
-        serde_json::from_str::<Value>(&status.stdout).unwrap()["waits"][0]["kind"] == "first_start"
-    });
+    await_need_of_a_first_start(&all);
     allow(&dir(1)).assert_error("awaits no first start");
     allow(&dir(0)).json();
     connect(&all);
+}
+
+/// Kills its process just before that removes a part of a right for the `$NTH` time.
+const KILL_AT_A_REMOVAL: &str = r#"
+#include <fcntl.h>
+#include <signal.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+int unlink(const char *path) {
+    static int count;
+    if (strstr(path, "first-start") && ++count == atoi(getenv("NTH"))) raise(SIGKILL);
+    return unlinkat(AT_FDCWD, path, 0);
+}
+"#;
+
+#[test]
+fn a_founder_that_is_killed_as_it_spends_its_right_leaves_none_to_an_image() {
+    let turn = Turn::take();
+    let library = preloadable(&turn, KILL_AT_A_REMOVAL);
+    for nth in ["1", "2"] {
+        let seats = [(); 3].map(|()| free_address());
+        let (all, dir) = (seats.join(","), |n: usize| turn.path(&format!("{nth}-{n}")));
+        let bank = |n: usize| {
+            let mut bank = allback(&format!("bank --listen {} --dir", seats[n]));
+            bank.arg(dir(n));
+            bank
+        };
+        run(allback(&format!("bank create --json --peers {all} --dir")).arg(dir(0))).json();
+        copy(&dir(0), &turn.path("image"));
+        let others = [1, 2].map(|n| Process::start(&mut bank(n)));
+        assert_eq!(run(bank(0).env("LD_PRELOAD", &library).env("NTH", nth)).code, None);
+        let founder = Process::start(&mut bank(0));
+        connect(&all).submit_json("job", "unknown", "{}").unwrap();
+
+        drop((founder, others));
+        (0..3).for_each(|n| fs::remove_dir_all(dir(n)).unwrap());
+        fs::rename(turn.path("image"), dir(0)).unwrap();
+        let _replicas = [0, 1, 2].map(|n| Process::start(&mut bank(n)));
+        await_need_of_a_first_start(&all);
+    }
+}
+
+fn await_need_of_a_first_start(join: &str) {
+    within(60, "it says what it waits for", || {
+        let status =
+            run(&mut allback(&format!("status --json --connect-timeout 2s --join {join}")));
+        assert_ne!(status.code, Some(0), "the bank was founded again: {}", status.stdout);
+        serde_json::from_str::<Value>(&status.stdout).unwrap()["waits"][0]["kind"] == "first_start"
+    });
 }
 
 #[test]

@@ -345,3 +345,12 @@ pub fn describe(dir: &Path) -> Value {
 fn cores() -> usize {
     thread::available_parallelism().unwrap().get()
 }
+
+/// Compiles this C into a library for `LD_PRELOAD`.
+pub fn preloadable(turn: &Turn, source: &str) -> PathBuf {
+    let [file, library] = ["preload.c", "preload.so"].map(|it| turn.path(it));
+    std::fs::write(&file, source).unwrap();
+    let ran = run(Command::new("cc").args(["-shared", "-fPIC", "-o"]).arg(&library).arg(file));
+    assert_eq!(ran.code, Some(0), "{}", ran.stderr);
+    library
+}

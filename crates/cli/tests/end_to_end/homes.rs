@@ -316,14 +316,8 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 #[test]
 fn a_bank_that_was_written_off_while_its_machines_slept_answers_for_no_job() {
     let turn = Turn::take();
-    let [source, library, slept] = ["clock.c", "clock.so", "slept"].map(|it| turn.path(it));
-    std::fs::write(&source, SLEEPING_CLOCK).unwrap();
+    let (library, slept) = (preloadable(&turn, SLEEPING_CLOCK), turn.path("slept"));
     std::fs::write(&slept, "").unwrap();
-    let mut compile = std::process::Command::new("cc");
-    assert_eq!(
-        run(compile.args(["-shared", "-fPIC", "-o"]).arg(&library).arg(source)).code,
-        Some(0)
-    );
     let mut site = Site::start(&turn, 2);
     for seat in 0..3 {
         site.stop(1, seat);
