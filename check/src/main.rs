@@ -70,6 +70,12 @@ enum Part {
     Client(load::client::Options),
     /// Connects while a bank is down, and runs a few jobs
     Newcomer(allback::ClientOptions),
+    /// Keeps asking one bank for its jobs, and submits new ones there
+    Castaway {
+        bank: u16,
+        #[command(flatten)]
+        options: allback::ClientOptions,
+    },
     /// Runs one job that takes so long, and that is to end with this process
     Runner {
         job: u64,
@@ -151,6 +157,7 @@ impl Part {
             }
             Part::Client(options) => load::client::run(options, record),
             Part::Newcomer(options) => load::homes::newcomer(options),
+            Part::Castaway { bank, options } => load::castaway::run(options, bank),
             Part::Runner { job, ms, options } => load::service::runner(options, job, ms),
             Part::Watcher(options) => watcher::run(options),
             Part::Census { workers } => census::run(&workers),

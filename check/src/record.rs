@@ -405,6 +405,22 @@ pub enum Entry {
         bank: u16,
         from: Time,
     },
+    /// A client that reaches no other bank was confirmed a call about one of this bank's jobs, which it had made at `since`.
+    Confirmed {
+        bank: u16,
+        since: Time,
+        call: String,
+    },
+    /// The replicas of a bank that was written off have been let reach the others again.
+    Returned {
+        /// The exit code of each, unless it still runs.
+        exits: Vec<(String, Option<i32>)>,
+    },
+    /// `allback stop` has failed for lack of room.
+    Cramped {
+        /// The replicas that have exited all the same.
+        exited: Vec<String>,
+    },
     /// `allback stop` has returned, and the replicas are about to be started again.
     Stopped {
         returned: Time,

@@ -1,10 +1,44 @@
-//! A job or pin is lost only with its own home, and only once that is written off.
+//! A job or pin is lost only with its own home, and only once that is written off. From then on that bank confirms nothing.
 
 use super::history::History;
 use super::report::{Promise, Report};
 use crate::record::{Entry, SECOND, Time};
 
+const REMOVED: i32 = 7;
+
 pub fn judge(history: &History, report: &mut Report) {
+    judge_losses(history, report);
+    judge_the_lost_bank(history, report);
+}
+
+fn judge_the_lost_bank(history: &History, report: &mut Report) {
+    let Some(lost) = history.write_off else { return };
+    let mut has_answered = false;
+    for line in history.lines {
+        match &line.entry {
+            Entry::Confirmed { bank, since, call } if *bank == lost.bank => {
+                has_answered = true;
+                if history.surely_before(lost.to, *since) {
+                    let what = format!("bank {bank} confirmed {call} after its write-off");
+                    report.broken(Promise::P7, line.at, what);
+                }
+            }
+            Entry::Returned { exits } => {
+                if !has_answered {
+                    let what = "the client behind the cut was never answered".into();
+                    report.broken(Promise::Evidence, line.at, what);
+                }
+                for (node, code) in exits.iter().filter(|it| it.1 != Some(REMOVED)) {
+                    let what = format!("{node} was written off, and came back to {code:?}");
+                    report.broken(Promise::Service, line.at, what);
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+fn judge_losses(history: &History, report: &mut Report) {
     for line in history.lines.iter().filter(|line| history.must_remember(line.at)) {
         let (what, lost, confirmed) = match &line.entry {
             Entry::JobGone { job, why } => {

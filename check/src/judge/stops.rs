@@ -8,6 +8,12 @@ const STOPPED: i32 = 8;
 
 pub fn judge(history: &History, report: &mut Report) {
     for line in history.lines {
+        if let Entry::Cramped { exited } = &line.entry
+            && !exited.is_empty()
+        {
+            let what = format!("`stop` had no room, but has stopped {exited:?}");
+            report.broken(Promise::Service, line.at, what);
+        }
         let &Entry::Stopped { returned, succeeded, disturbed, ref exits } = &line.entry else {
             continue;
         };

@@ -443,6 +443,27 @@ fn a_job_or_pin_is_gone_unless_its_home_was_written_off_before() {
 }
 
 #[test]
+fn a_bank_confirms_or_runs_on_after_its_write_off() {
+    let returned = |code| Entry::Returned { exits: vec![("r".into(), code)] };
+    let written_off = || Record::sound().and(850, Entry::WrittenOff { bank: 2, from: 810_000 });
+    let broken = |since, code| {
+        let answer = Entry::Confirmed { bank: 2, since, call: String::new() };
+        written_off().and(900, answer).and(950, returned(code)).broken()
+    };
+    assert_eq!(broken(840_000, Some(7)), []);
+    assert_eq!(broken(860_000, Some(7)), [P7]);
+    assert_eq!(broken(840_000, None), [Service]);
+    assert_eq!(written_off().and(950, returned(Some(7))).broken(), [Evidence]);
+}
+
+#[test]
+fn a_stop_without_room_stops_a_replica() {
+    let cramped = |exited| Record::sound().and(900, Entry::Cramped { exited }).broken();
+    assert_eq!(cramped(vec![]), []);
+    assert_eq!(cramped(vec!["r".into()]), [Service]);
+}
+
+#[test]
 fn a_rolled_back_bank_does_not_halt() {
     let halts = Conduct::Halts { replicas: vec!["r".into()] };
     let record =

@@ -4,6 +4,7 @@
 //! the judge knows the right answer from `n` alone.
 
 mod bounds;
+pub mod castaway;
 pub mod client;
 pub mod crash;
 pub mod editions;

@@ -101,6 +101,7 @@ struct Seen {
     reach: HashMap<JobNumber, u32>,
     verdicts: u64,
     trials: usize,
+    has_castaway: bool,
     /// When and where the last task of some job last ended.
     last_task: (Time, String),
     /// For each job that may linger, its last task and the process that ran its first.
@@ -253,6 +254,11 @@ impl Cluster {
         self.wait(30 * SECOND, |c| c.seen.banks.0 > since && c.is_whole())
     }
 
+    /// Waits until a client has been answered that reaches only one bank.
+    pub fn await_castaway(&mut self) -> Result<bool> {
+        self.wait(30 * SECOND, |c| c.seen.has_castaway)
+    }
+
     /// Waits until `status` lists these processes as workers.
     pub fn await_workers(&mut self, pids: &[u32]) -> Result<bool> {
         let has = |c: &Cluster, pid| c.seen.banks.1.iter().any(|it| it.worker_pids.contains(pid));
@@ -365,9 +371,14 @@ impl Cluster {
 
     /// Starts a program on that machine.
     pub fn run_aside(&self, program: &str, arguments: &str) -> Result<Child> {
+        self.run_on(self.nodes.len(), program, arguments)
+    }
+
+    /// Starts a program on the machine of node `i`.
+    pub fn run_on(&self, i: usize, program: &str, arguments: &str) -> Result<Child> {
         let log = fs::File::options().create(true).append(true).open("logs/operator.log")?;
         let mut command = Command::new("nsenter");
-        command.arg(format!("--net={}", network::namespace(self.nodes.len())));
+        command.arg(format!("--net={}", network::namespace(i)));
         command.arg(self.bin.join(program)).args(arguments.split(' '));
         command.env("ALLBACK_JOIN", self.first_bank());
         command.env("ALLBACK_CREDENTIALS", "credentials");
@@ -672,6 +683,7 @@ impl Seen {
                 self.nodes.insert(process, node);
             }
             Entry::Tried { .. } => self.trials += 1,
+            Entry::Confirmed { .. } => self.has_castaway = true,
             Entry::Banks { banks } => {
                 self.answers.extend(banks.iter().map(|bank| (bank.id, bank.clone())));
                 self.banks = (at, banks);

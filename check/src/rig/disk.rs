@@ -177,6 +177,21 @@ impl Disk {
         Ok(())
     }
 
+    /// Takes all the free space but so many bytes.
+    pub fn fill_but(&self, bytes: u64) -> Result<()> {
+        self.fill()?;
+        let filler = File::options().write(true).open(self.filler())?;
+        filler.set_len(filler.metadata()?.len().saturating_sub(bytes))?;
+        self.sync()
+    }
+
+    /// From now on its files are on the file system of `host`. Its node must be down, and neither may fail later.
+    pub fn move_onto(&self, host: &Disk) -> Result<()> {
+        let place = format!("{}/{}", host.root, self.root.replace('/', "-"));
+        system(&format!("cp -a {} {place}", self.root), "")?;
+        system(&format!("mount --bind {place} {}", self.root), "")
+    }
+
     pub fn make_room(&self) -> Result<()> {
         fs::remove_file(self.filler())?;
         self.sync()

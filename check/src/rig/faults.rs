@@ -43,6 +43,8 @@ pub enum Fault {
     StopAndKill(Who),
     /// The same, and these replicas have been down for a second, so that they miss it.
     StopWithout(Who),
+    /// The same while the load rests, with as little room as `stop` accepts on a disk that all of a bank's replicas share.
+    StopCramped,
     /// A zone goes silent for good, which counts as healed. So much later, empty machines replace it.
     LoseZone(usize, Ms),
     /// Every task errs on these workers.
@@ -91,6 +93,8 @@ pub enum Fault {
     Retire(&'static Fault),
     /// The last bank's replicas die for good, and so long after that it is written off.
     WriteOff(Ms),
+    /// The last bank's replicas and a client of theirs are cut off, and run on while it is written off. Then they return.
+    Maroon(Behind),
     /// A second worker runs for so long on a copy of this one's data folder. That is no excuse.
     Duplicate(Who, Ms),
     /// Everything is killed, backed up, and restored from that backup as a new cluster.
@@ -210,6 +214,15 @@ pub enum Who {
     Everything,
 }
 
+/// What else happens to a bank that is being written off behind a cut.
+#[derive(Clone, Copy, Debug)]
+pub enum Behind {
+    /// One replica after another is killed and restarted, so that it has new leaders.
+    Crashes,
+    /// It is paused from before the cut until the write-off is over.
+    Sleep,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub enum Harm {
     Old,
@@ -234,6 +247,7 @@ impl Fault {
     fn kind(self) -> String {
         match self {
             Fault::Disk(_, harm) => format!("{harm:?}Disk"),
+            Fault::Maroon(_) => "WriteOff".into(),
             _ => format!("{self:?}").split(['(', ' ']).next().unwrap_or_default().into(),
         }
     }
@@ -281,6 +295,10 @@ impl Strike<'_> {
             Fault::Stop => self.stop(&[], &[]),
             Fault::StopAndKill(who) => self.find(who).and_then(|them| self.stop(&[], &them)),
             Fault::StopWithout(who) => self.find(who).and_then(|them| self.stop(&them, &[])),
+            Fault::StopCramped => {
+                let seats = self.find(Who::Bank)?;
+                self.hit(Who::Everything, |c, _| stop_cramped(c, &seats))
+            }
             Fault::LoseZone(zone, ms) => self.lose_zone(zone, ms),
             Fault::Sick(who, ms) => self.ail(who, Trouble::Broken, ms),
             Fault::Crashing(who, ms) => self.ail(who, Trouble::Fatal, ms),
@@ -333,6 +351,7 @@ impl Strike<'_> {
             Fault::SpoilCache(ms) => self.hit(Who::AllWorkers, |c, them| spoil_cache(c, them, ms)),
             Fault::Retire(fault) => self.retire(*fault),
             Fault::WriteOff(ms) => self.write_off(ms),
+            Fault::Maroon(behind) => self.maroon(behind),
             Fault::Beyond(who, harm) => self.beyond(who, harm),
             Fault::OneWitness(ms) => self.one_witness(ms),
             Fault::LateSeat(ms) => {
@@ -654,6 +673,42 @@ impl Strike<'_> {
         })
     }
 
+    fn maroon(&mut self, behind: Behind) -> Result<()> {
+        let (bank, c) = (self.cluster.banks - 1, &mut *self.cluster);
+        let [seats, workers] = &[Role::Replica, Role::Worker].map(|role| c.of_bank(bank, role));
+        let join = Vec::from_iter(seats.iter().copied().map(address)).join(",");
+        let line = format!("record --record record --node castaway castaway {bank} --join {join}");
+        let mut castaway = c.run_on(seats[0], "allback-check", &line)?;
+        ensure!(c.await_castaway()?, "a client of the last bank was not answered");
+        self.record(&[seats.as_slice(), workers].concat(), |c| {
+            if let Behind::Sleep = behind {
+                signal(c, seats, Signal::STOP)?;
+            }
+            let others = &Vec::from_iter((0..=c.nodes.len()).filter(|i| !seats.contains(i)));
+            network::cut(&[(seats, others), (others, seats)])?;
+            let (from, mut order) = (record::now(), c.order(&format!("write-off bank {bank}"))?);
+            // Without a witness it waits for 11 minutes.
+            let (deadline, mut turns) = (from + 12 * 60 * SECOND, seats.iter().cycle());
+            let mut crash_at = from + 3 * SECOND;
+            while order.try_wait()?.is_none() && record::now() < deadline {
+                if matches!(behind, Behind::Crashes) && record::now() > crash_at {
+                    let them = &Vec::from_iter(turns.next().copied());
+                    c.kill(them).and_then(|()| c.restart(them))?;
+                    crash_at = record::now() + 4 * SECOND;
+                }
+                c.sleep(SECOND / 50)?;
+            }
+            c.await_order(order)?;
+            record::write(Entry::WrittenOff { bank, from });
+            Ok(())
+        })?;
+        let c = &mut *self.cluster;
+        signal(c, seats, Signal::CONT).and_then(|()| c.sleep(15 * SECOND))?;
+        // The other banks would rightly answer it.
+        castaway.kill().and_then(|()| castaway.wait())?;
+        operations::let_return(c, seats).and_then(|()| c.shrink())
+    }
+
     fn harm(&mut self, them: &[usize], harm: Harm) -> Result<()> {
         if let Harm::Old = harm {
             let from = record::now();
@@ -853,6 +908,23 @@ fn without_first_bank(cluster: &mut Cluster, silent: bool) -> Result<()> {
     let (kind, nodes, now) = ("Kill".into(), vec!["new-worker".into()], record::now());
     record::write(Entry::Fault(record::Fault { kind, nodes, from: now, to: now, beyond: false }));
     network::heal().and_then(|()| cluster.restart(first))
+}
+
+/// Work would grow the state, and a bank that is short of room may fail jobs for that.
+fn stop_cramped(cluster: &mut Cluster, seats: &[usize]) -> Result<()> {
+    let (host, guests) = seats.split_at(1);
+    let [replicas, workers, clients] =
+        &[Role::Replica, Role::Worker, Role::Client].map(|role| cluster.all(role));
+    signal(cluster, clients, Signal::STOP)?;
+    cluster.kill(workers).and_then(|()| cluster.kill(guests))?;
+    disks(cluster, guests, |disk| disk.move_onto(cluster.nodes[host[0]].disk()?))?;
+    cluster.restart(guests)?;
+    ensure!(cluster.await_whole()?, "replicas did not start on one disk");
+    operations::stop_with_least_room(cluster, host[0])?;
+    cluster.restart(replicas)?;
+    expect(cluster.await_whole()?, "`stop` had room enough, and the next start had not");
+    disks(cluster, host, Disk::make_room)?;
+    cluster.restart(workers).and_then(|()| signal(cluster, clients, Signal::CONT))
 }
 
 fn watched(cluster: &mut Cluster, fault: Fault) -> Result<()> {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 
 use super::cluster::{Cluster, ZONES};
@@ -11,6 +11,9 @@ use super::disk::Disk;
 use super::network;
 use super::node::{Excuse, Role};
 use crate::record::{self, Departure, Entry, SECOND, Time};
+
+const LEAST_ROOM: u64 = 32 << 20;
+const MOST_ROOM: u64 = 2 << 30;
 
 /// Runs `allback stop`, and kills `victims` while it is under way. Replicas that exit stay down.
 pub fn stop(cluster: &mut Cluster, victims: &[usize]) -> Result<()> {
@@ -23,15 +26,61 @@ pub fn stop(cluster: &mut Cluster, victims: &[usize]) -> Result<()> {
         cluster.kill(victims)?;
     }
     let succeeded = cluster.await_exit(order)?.success();
+    note_stop(cluster, &spared, succeeded, !victims.is_empty())
+}
+
+/// Runs `allback stop` with more and more room on the disk of `host`, until it has just enough. That disk stays so full.
+pub fn stop_with_least_room(cluster: &mut Cluster, host: usize) -> Result<()> {
+    let replicas = cluster.all(Role::Replica);
+    excuse(cluster, &replicas, Excuse::Asked);
+    let mut room = LEAST_ROOM;
+    loop {
+        cluster.nodes[host].disk()?.fill_but(room)?;
+        // The replicas have yet to notice.
+        cluster.sleep(2 * SECOND)?;
+        let order = cluster.order("stop --connect-timeout 3s")?;
+        let succeeded = cluster.await_exit(order)?.success();
+        println!("{} with {} MiB free, `stop` succeeded: {succeeded}", record::now(), room >> 20);
+        let log = std::fs::read_to_string("logs/operator.log")?;
+        let is_cramped = log.lines().last().is_some_and(|it| it.contains("MiB more on the disk"));
+        if succeeded || !is_cramped || room > MOST_ROOM {
+            note_stop(cluster, &replicas, succeeded, false)?;
+            ensure!(room > LEAST_ROOM, "`stop` was never short of room");
+            return Ok(());
+        }
+        let exited = replicas.iter().map(|&i| &cluster.nodes[i]).filter(|it| it.pid().is_none());
+        record::write(Entry::Cramped { exited: exited.map(|it| it.name.clone()).collect() });
+        room += room / 4;
+    }
+}
+
+fn note_stop(
+    cluster: &mut Cluster,
+    spared: &[usize],
+    succeeded: bool,
+    disturbed: bool,
+) -> Result<()> {
     let returned = record::now();
     // After a stop that failed, the replicas go on by themselves in that time.
     cluster.wait(5 * SECOND, |c| spared.iter().all(|&i| c.nodes[i].pid().is_none()))?;
     // The clients go on submitting meanwhile, and nothing may confirm that.
     cluster.sleep(SECOND)?;
-    let exit = |&i: &usize| (cluster.nodes[i].name.clone(), cluster.nodes[i].exit_code);
-    let (exits, disturbed) = (spared.iter().map(exit).collect(), !victims.is_empty());
+    let exits = exits(cluster, spared);
     record::write(Entry::Stopped { returned, succeeded, disturbed, exits });
     excuse(cluster, &cluster.all(Role::Replica), Excuse::None);
+    Ok(())
+}
+
+fn exits(cluster: &Cluster, them: &[usize]) -> Vec<(String, Option<i32>)> {
+    them.iter().map(|&i| (cluster.nodes[i].name.clone(), cluster.nodes[i].exit_code)).collect()
+}
+
+/// Ends the cut around the replicas of a bank that was written off, and notes how they exit.
+pub fn let_return(cluster: &mut Cluster, them: &[usize]) -> Result<()> {
+    excuse(cluster, them, Excuse::Asked);
+    network::heal()?;
+    cluster.wait(30 * SECOND, |c| them.iter().all(|&i| c.nodes[i].pid().is_none()))?;
+    record::write(Entry::Returned { exits: exits(cluster, them) });
     Ok(())
 }
 

@@ -5,6 +5,7 @@ use std::path::Path;
 use anyhow::Result;
 
 use super::cluster::{Cluster, Layout, Load};
+use super::faults::Behind::*;
 use super::faults::Fault::{self, *};
 use super::faults::Harm::*;
 use super::faults::Who::*;
@@ -51,6 +52,8 @@ pub const QUICK: &[Scenario] = &[
 /// The rest of a full run, longest first.
 #[rustfmt::skip]
 pub const FULL: &[Scenario] = &[
+    // With no third bank for a witness, the write-off waits out the lease of 10 minutes.
+    scenario("lease-without-a-witness", Layout { workers: 2, ..SHORT }, 1, &[Maroon(Crashes), Calm(5_000)]),
     // On a busy machine it takes eight minutes to save a million tables.
     scenario("tail-cancel", Layout { slots: 128, ..mix(Mix::ManyTables) }, 1, &[CalmUntilTables(1_000_000, 700_000)]),
     scenario("zones-lost", Layout { zoned: true, ..FLEET }, 1, &[LoseZone(0, 25_000), LoseZone(1, 25_000), LoseZone(2, 25_000)]),
@@ -108,6 +111,8 @@ pub const FULL: &[Scenario] = &[
         PowerLoss(AllBanks),
     ]),
     scenario("homes-write-off", FOUR_BANKS, 1, &[WriteOff(4_000), Calm(5_000), Crash(Worker), PowerLoss(Everything)]),
+    scenario("lease-crashes", Layout { banks: 3, workers: 2, ..SHORT }, 1, &[Maroon(Crashes), Calm(5_000)]),
+    scenario("lease-sleep", Layout { banks: 3, workers: 2, ..SHORT }, 1, &[Maroon(Sleep), Calm(5_000)]),
     scenario("homes-lines-outage", Layout { load: Load::Rust(Mix::Lines), workers: 2, ..HOMES_OUTAGE }, 1, &[Calm(3_000), Outage(40_000)]),
     scenario("homes-kept-outage", Layout { load: Load::Rust(Mix::KeptLines), workers: 2, ..HOMES_OUTAGE }, 1, &[Calm(3_000), Outage(40_000)]),
     scenario("homes-loans-outage", HOMES_OUTAGE, 1, &[
@@ -122,6 +127,7 @@ pub const FULL: &[Scenario] = &[
         At(1, &Depose(1_800)),
     ]),
     scenario("stop-everything", mix(Mix::Hoard), 3, STOPS),
+    scenario("stop-cramped", Layout { banks: 2, workers: 2, ..HOMES }, 1, &[Calm(10_000), StopCramped, Calm(5_000)]),
     scenario("stop-goals", Layout { banks: 3, workers: 3, ..GOALS }, 1, STOPS),
     scenario("stop-nesting", NESTING, 1, STOPS),
     scenario("stop-bounds", BOUNDS, 1, STOPS),
