@@ -916,9 +916,10 @@ fn stop_cramped(cluster: &mut Cluster, seats: &[usize]) -> Result<()> {
     let [replicas, workers, clients] =
         &[Role::Replica, Role::Worker, Role::Client].map(|role| cluster.all(role));
     signal(cluster, clients, Signal::STOP)?;
-    cluster.kill(workers).and_then(|()| cluster.kill(guests))?;
+    // Otherwise the old logs would make room as they go.
+    cluster.kill(workers).and_then(|()| operations::stop(cluster, &[]))?;
     disks(cluster, guests, |disk| disk.move_onto(cluster.nodes[host[0]].disk()?))?;
-    cluster.restart(guests)?;
+    cluster.restart(replicas)?;
     ensure!(cluster.await_whole()?, "replicas did not start on one disk");
     operations::stop_with_least_room(cluster, host[0])?;
     cluster.restart(replicas)?;
