@@ -30,6 +30,9 @@ Nor does a restore of all the folders, on any machine. A bank of one seat needs 
 
 **Without the right** the bank waits, and says so. `allback bank first-start` renews it, and is refused where the folder shows that the bank has run. Kubernetes always needs it, since its job and its pod share no memory.
 
+**The right goes before the note that names it.** At first the note went first. A founder that was killed between the two removals then ran on without knowing of its right, which stayed in memory.
+An image of its folder beside two wiped ones founded the bank again, with 0 of 1 jobs. The models take the spending for one step, and so missed it. A test now kills a real founder before each removal.
+
 **Our wrong guesses.** One right seemed enough for a restore. But a folder that was restored and then overlooked keeps its right for ever. And it seemed better to spend a right at the first entry, so that a roll call which fails could be repeated.
 But a seat that answers and never gets that entry then keeps its right, and with the overlooked one makes a majority. So the caller remembers which empty *process* was excused, and can call again.
 The price is a wait for `disk-gone` if a restored replica, or the empty one, is killed in that roll call: 7 of 16 kills that were aimed at it.
