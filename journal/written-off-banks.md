@@ -46,6 +46,16 @@ In the simulator, the write-off waits 12 to 15 s with a witness and 660 to 664 s
 On real processes, a bank that had returned and was sound was then written off with its job. Now the order says for how long the first bank had not heard that bank. The leader refuses it if that silence has been broken, and otherwise closes that bank's link.
 A new link is welcomed only through the log, and so behind the order. A position in the order would have needed a stored field, and would miss a bank that only calls.
 
+**The witness does not look again, and that is a hole.** Its word is 2 s old when the order is taken, or older if the command was paused. If the lost bank hears it in between, that bank is a home again.
+It is told as soon as the witness knows, unless the cut begins anew. It then takes up to 2.7 s to miss the witness, and on real processes it gave a job's status after the command had returned. None of these is built:
+
+| option | |
+|---|---|
+| Orders perish, or the command looks once more | The order still takes time from the first bank to the witness. |
+| After missing two banks, only the first bank's word will do | It is complete, and the least code. But a bank that has missed another for 10 s during the first's outage would then wait for the first. So would one that was down. |
+| A witness turns the lost bank away from the moment of its word | That must outlast its elections, and end if the command is interrupted. A question would change the log. |
+| Each member reports its count only 12 s after its last contact with the lost bank | Names are given out only after the counts, so it is complete, and usually costs nothing. But the time of that contact must be replicated, or each election starts the 12 s anew. This looks best. |
+
 **A replica's server goes by `CLOCK_BOOTTIME`.** We had argued that a suspended machine looks just like an outage of the first bank. That was wrong, since only `CLOCK_MONOTONIC` leaves a suspend out.
 With that clock held back by a preloaded library, a bank that was written off meanwhile gave a lost job's verdict.
 
