@@ -217,6 +217,7 @@ pub enum Who {
 /// What else happens to a bank that is being written off behind a cut.
 #[derive(Clone, Copy, Debug)]
 pub enum Behind {
+    Nothing,
     /// One replica after another is killed and restarted, so that it has new leaders.
     Crashes,
     /// It is paused from before the cut until the write-off is over.

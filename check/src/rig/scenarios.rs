@@ -53,6 +53,7 @@ pub const QUICK: &[Scenario] = &[
 #[rustfmt::skip]
 pub const FULL: &[Scenario] = &[
     // With no third bank for a witness, the write-off waits out the lease of 10 minutes.
+    scenario("lease-runs-out", Layout { workers: 2, ..SHORT }, 1, &[Maroon(Nothing), Calm(5_000)]),
     scenario("lease-without-a-witness", Layout { workers: 2, ..SHORT }, 1, &[Maroon(Crashes), Calm(5_000)]),
     // On a busy machine it takes eight minutes to save a million tables.
     scenario("tail-cancel", Layout { slots: 128, ..mix(Mix::ManyTables) }, 1, &[CalmUntilTables(1_000_000, 700_000)]),
