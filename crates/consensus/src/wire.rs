@@ -172,7 +172,7 @@ pub enum Message {
     /// Part of a snapshot, from the leader of `term`.
     Chunk {
         term: Term,
-        of: Snapshot,
+        of: Box<Snapshot>,
         chunk: Box<Chunk>,
     },
     /// The sender lacks what comes before a chunk that it was sent.

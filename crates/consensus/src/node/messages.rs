@@ -25,7 +25,7 @@ impl Consensus {
             Message::Applied(checksum) => self.agreement.hear_from(from.id, checksum),
             // Its next start goes back to the barrier, and would forget whatever it had vouched for since.
             Message::Chunk { .. } if self.has_ended => {}
-            Message::Chunk { term, of, chunk } => self.take_chunk(from, term, of, &chunk),
+            Message::Chunk { term, of, chunk } => self.take_chunk(from, term, *of, &chunk),
         }
     }
 

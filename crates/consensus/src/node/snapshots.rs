@@ -355,7 +355,7 @@ impl Consensus {
                         Box::new(Chunk { part, blob, is_repeat, part_bytes, offset, bytes });
                     let (configuration, data, blobs) =
                         (configuration.clone(), Bytes::new(), Vec::new());
-                    let of = Snapshot { position: *position, configuration, data, blobs };
+                    let of = Box::new(Snapshot { position: *position, configuration, data, blobs });
                     self.peers.send(to, Message::Chunk { term: *term, of, chunk });
                     let next_part = blob.map(|_| (part + 1, 0));
                     *next = if end < part_bytes { Some((part, end)) } else { next_part };
