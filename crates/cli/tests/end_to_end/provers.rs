@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
-use allback::{Client, Job, TableRef, Verdict};
+use allback::{Client, DynamicTask, Job, TableRef, Verdict};
 
 use crate::harness::*;
 
@@ -121,11 +121,12 @@ fn a_crash_is_charged_to_its_task_and_the_worker_carries_on() {
         ("unended", "0", "a scope lacks its `end`"),
         ("stray", "0", "no table 0"),
         ("orphan", "0", "exit status: 7"),
-        ("pid", "[\n]", "must be one line"),
     ] {
         let reason = failure(&submit(&client, task, json));
         assert!(reason.contains(words), "{reason}");
     }
+    let lines = DynamicTask { name: "pid".into(), arguments: b"[\n]".into(), ..Default::default() };
+    assert!(failure(&client.submit("lines", &lines).unwrap()).contains("must be one line"));
     for (task, name, others) in
         [("stranger", "stranger", 0), ("spawn-stranger", "stranger", 0), ("spawn-older", "pid", 1)]
     {
