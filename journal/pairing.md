@@ -51,7 +51,13 @@ We had also guessed wrong about our first two stories of pools. Both passed with
 
 `sim/examples/traffic.rs` has jobs like three benchmarks, on 16 workers in 4 banks. These are means of 24 seeds, without pairing and with it.
 
-The figures follow.
+| | ms | turns of processes | log entries | loans | KiB on links |
+|---|---|---|---|---|---|
+| `search` | 947 → 945 | 37,282 → 37,381 | 4,475 → 4,526 | 4,189 → 4,175 | 1,343 → 1,344 |
+| `scatter` | 812 → 811 | 8,072 → 8,068 | 1,091 → 1,083 | 480 → 480 | 1,186 → 1,186 |
+| `chain` | 670 → 670 | 4,257 → 4,254 | 788 → 789 | 988 → 988 | 68 → 68 |
+
+The search has 1% more entries, as it had in an earlier run of 8 seeds. We did not trace them. A tree of 2,048 tasks beside 384 idle slots of another pool takes 1.03 times its bound.
 
 A count takes a look at each of a worker's tasks, at most every 50 ms and 10 µs for each task.
 

@@ -55,13 +55,13 @@ fn long_tasks_go_to_the_workers_that_join_another_bank() {
 fn idle_workers_of_another_pool_keep_no_job_in_one_bank() {
     let mut workers = vec![(0, &[DEFAULT][..]), (1, &[DEFAULT]), (2, &[DEFAULT])];
     workers.extend((0..48).map(|nth| (nth % 3, &[POOL][..])));
-    let mut world = start(&workers, Shape { slots: 1, ..Shape::default() });
-    let mut level = leaves(&mut world, 256, &[Step::Work(ms(50))]);
+    let mut world = start(&workers, Shape { slots: 8, ..Shape::default() });
+    let mut level = leaves(&mut world, 2048, &[Step::Work(ms(50))]);
     while level.len() > 2 {
         level = level.chunks(2).map(|it| world.task(it.iter().copied().map(Step::spawn))).collect();
     }
     let root = submit(&mut world, &level);
-    let (took, bound) = (time_until_done(&mut world, &[root]), ms(256 * 50 / 3));
+    let (took, bound) = (time_until_done(&mut world, &[root]), ms(2048 * 50 / 24));
     assert!(took < bound * 5 / 4, "{took:?}, against {bound:?}");
 }
 
