@@ -38,7 +38,7 @@ Which jobs had credit at a lost bank is known only after the recount. But before
 To tell those from a task's own failure would need a flag on every path. So every protected job is **stranded** as its home hears of the write-off, before any of that. One that had nothing there goes back needlessly. Jobs that are worth a backup are at all banks.
 
 If the home is the lost bank, nobody would know that the job was to go on, and a plain `wait` would be told that it is lost. So the first bank, which is never written off, keeps a **stand-in**: the job's record and ids.
-It is told after the fact. A cancel that the home accepts while it is cut off is therefore lost with the home. To wait for the first bank would make every cancel depend on it.
+It is told after the fact. A verdict that the home gives while it is cut off is therefore lost with the home. To wait for the first bank would make every cancel depend on it.
 
 ## Whose table is missing
 

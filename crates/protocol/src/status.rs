@@ -94,7 +94,7 @@ pub struct JobStatus {
     pub parked: Parked,
     /// How often it has gone back to a backup. Each time it gets a new `id`, and its counts are those of the backup.
     pub rewinds: u64,
-    /// Present once a client has begun to back it up. Its `results` can then be read only after its verdict.
+    /// Present once a client has begun to back it up. Its `results` are then 0 until its verdict.
     pub protection: Option<Protection>,
 }
 

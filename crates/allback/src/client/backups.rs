@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use allback_place::{Draft, Location, PlaceError, Saved, Storage};
+use allback_place::{Location, PlaceError, Saved, Storage};
 use allback_protocol::JobId;
 use allback_protocol::commit::{Refusal, Request};
 use allback_protocol::resumption::Order;
@@ -21,6 +21,8 @@ use crate::Error;
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// A backup or rewind that has failed is tried again after this, at the latest.
 const RETRY_AFTER: Duration = Duration::from_secs(10);
+/// While another client rewinds the job, the place is read no more often than this.
+const LEAVE_TO_ANOTHER: Duration = Duration::from_secs(2);
 /// A new leader names no wait for some seconds.
 const LONGEST_GAP: Duration = Duration::from_secs(5);
 
@@ -91,15 +93,15 @@ impl Client {
     }
 
     /// Refuses this client's place for backups if it cannot be reached, or has the copy of any job but that of this `name`.
-    /// `resumed` is the origin of a job that is about to get the name.
-    pub(super) fn check_place(&self, name: &str, resumed: Option<Vec<u8>>) -> Result<(), Error> {
+    /// That job is looked up, unless its origin is `known`. A place that is only full may still serve for a rewind.
+    pub(super) fn check_place(&self, name: &str, known: Option<Vec<u8>>) -> Result<(), Error> {
         let Some(backups) = &self.3 else { return Ok(()) };
         let storage = self.0.background.wait(Storage::create(backups.to.clone()))?;
         let saved = match self.0.background.wait(Saved::open(&storage)) {
             Err(PlaceError::Empty(_) | PlaceError::Damaged { .. }) => return Ok(()),
             saved => saved?,
         };
-        let own = match resumed.ok_or(()).or_else(|()| Ok(origin(&self.job(name)?.latest.lock()))) {
+        let own = match known.ok_or(()).or_else(|()| Ok(origin(&self.job(name)?.latest.lock()))) {
             Err(Error::Refused(
                 Refusal::NoSuchJob | Refusal::Lost(_) | Refusal::PerhapsLost(_),
             )) => None,
@@ -127,10 +129,7 @@ impl Job {
             return Ok(());
         }
         self.client.check_may_change()?;
-        self.client.0.background.wait(async {
-            let storage = Storage::create(backups.to.clone()).await?;
-            Draft::begin(&storage, &status.name, &origin(&status)).await?.tidy().await
-        })?;
+        self.client.with_backups(backups.clone()).check_place(&status.name, Some(origin(&status)))?;
         self.order(Order::Protect(self.id))?;
         self.start_keepers(backups.into())
     }
@@ -233,7 +232,7 @@ impl Keeper {
             return;
         }
         match self.job.client.rewind(&status, self.backups.to.clone()) {
-            Ok(false) => {}
+            Ok(false) => pace.rest = Some((Instant::now(), LEAVE_TO_ANOTHER, None)),
             Ok(true) => {
                 self.warn(format_args!("it has gone back to its last backup, since {cause}"))
             }

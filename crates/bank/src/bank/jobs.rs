@@ -343,7 +343,7 @@ impl Job {
             tally: self.tally,
             counters: self.counters.iter().map(|(name, value)| (name.into(), value)).collect(),
             bounds: bounds.map(|it| (it.name.clone(), it.score)).collect(),
-            results: self.outputs.len(),
+            results: if self.withholds_results() { 0 } else { self.outputs.len() },
             shared: self.shared,
             parked: Default::default(),
             rewinds: self.rewinds,

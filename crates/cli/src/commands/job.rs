@@ -427,9 +427,7 @@ pub fn follow(client: &Client, job: &Job, timeout: Option<Duration>, out: Output
                 latest = status;
             }
             // This is told again and again, and the results so far come first.
-            News::Stalled(status)
-                if printed < status.results && status.protection.is_none()
-                    || status.parked.tasks == 0 => {}
+            News::Stalled(status) if printed < status.results || status.parked.tasks == 0 => {}
             News::Stalled(status) => {
                 let advice =
                     "only parked tasks are left: run `allback retry JOB` or `allback cancel JOB`";

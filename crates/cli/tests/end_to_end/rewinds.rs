@@ -67,7 +67,8 @@ fn a_job_whose_table_is_lost_goes_back_though_its_client_is_killed_and_two_take_
     eventually("there is a backup", || has_backup(&job));
     // These results are of the stretch that will be lost.
     later.open();
-    eventually("they have come", || job.status().unwrap().results == 8);
+    eventually("they have come", || job.status().unwrap().counters.get("tasks") == Some(&15));
+    assert_eq!(job.status().unwrap().results, 0);
     drop((first, spot));
     reader.open();
     let _new = machines(&turn, &up, "new");
