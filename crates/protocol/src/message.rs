@@ -569,6 +569,8 @@ pub enum Query {
     },
     /// The lemma of this key, as a page of one or none.
     Lemma(JobId, GoalKey),
+    /// A page of the tables that a job's results, offers and lemmas refer to, in order, after this one.
+    TablesOf(JobId, Option<crate::TableId>),
     /// How many log entries the bank has applied.
     Position,
     /// Whether one of this bank's workers knows both of two task types, but not a third.
@@ -627,6 +629,8 @@ pub enum Answer {
     Explanation(Explanation),
     /// Lemmas, in the order in which they finished.
     Lemmas(Vec<Lemma>),
+    /// Tables, in order.
+    Tables(Vec<crate::TableId>),
     /// How many log entries the bank has applied.
     Position(u64),
     /// The same, and an id that is no later than that of any job which the bank starts from now on.

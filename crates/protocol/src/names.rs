@@ -111,6 +111,7 @@ impl Query {
             | Outputs { job, .. }
             | Best { job, .. }
             | Lemmas { job, .. }
+            | Query::TablesOf(job, _)
             | Lemma(job, _) => Some(Matter::Jobs(job.home())),
             _ => None,
         }

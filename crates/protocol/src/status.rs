@@ -107,6 +107,8 @@ pub struct Protection {
     pub has_backup: bool,
     /// Whether a bank has been written off, so that it runs no task until it has gone back.
     pub is_stranded: bool,
+    /// Whether its tasks have all finished, and its verdict waits for a client to find the tables of its results.
+    pub is_unconfirmed: bool,
     /// Why the last backup or rewind failed, unless one has succeeded since.
     pub trouble: Option<String>,
 }

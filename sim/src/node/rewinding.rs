@@ -66,11 +66,17 @@ impl Identity {
         self.rewind(root, notes, !one_in(&mut rng, 3)).await
     }
 
-    /// Takes the job back to its last backup, if it is stranded or else `anyway`.
+    /// Takes the job back to its last backup, if it is stranded or else `anyway`. Or confirms it.
     async fn rewind(&self, root: TaskNo, notes: &RefCell<Notes>, anyway: bool) -> Option<()> {
         let copy = notes.borrow().backup.clone()?;
         let before = self.status(copy.cut.job).await.filter(|it| it.verdict.is_none())?;
-        if anyway || before.protection.as_ref()?.is_stranded {
+        let protection = before.protection.as_ref()?;
+        // No table is missed here, but some are taken to be.
+        let is_missing =
+            protection.is_unconfirmed && before.rewinds < 4 && one_in(&mut self.shared.rng(), 3);
+        if protection.is_unconfirmed && !is_missing && !anyway {
+            self.request_of_home(Request::Resume(Order::Confirm(before.id)), &[]).await;
+        } else if anyway || is_missing || protection.is_stranded {
             self.shared.checker().pausing(before.id);
             self.load(root, &copy, &self.put_anew(&copy).await?, Some(before.id)).await?;
             let after = self.status(copy.cut.job).await?;

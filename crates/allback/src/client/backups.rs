@@ -8,15 +8,18 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use allback_place::{Location, PlaceError, Saved, Storage};
-use allback_protocol::JobId;
 use allback_protocol::commit::{Refusal, Request};
+use allback_protocol::message::{Answer, Query};
 use allback_protocol::resumption::Order;
 use allback_protocol::status::{JobStatus, Need};
+use allback_protocol::{JobId, TableId};
+use allback_store::MoveError;
 use allback_worker::Handles;
+use parking_lot::Mutex;
 
 use super::suspend::origin;
 use super::{Client, Job};
-use crate::Error;
+use crate::{Error, StoreError};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// A backup or rewind that has failed is tried again after this, at the latest.
@@ -129,7 +132,9 @@ impl Job {
             return Ok(());
         }
         self.client.check_may_change()?;
-        self.client.with_backups(backups.clone()).check_place(&status.name, Some(origin(&status)))?;
+        self.client
+            .with_backups(backups.clone())
+            .check_place(&status.name, Some(origin(&status)))?;
         self.order(Order::Protect(self.id))?;
         self.start_keepers(backups.into())
     }
@@ -143,8 +148,10 @@ impl Job {
     fn start_keepers(&self, backups: Arc<Backups>) -> Result<(), Error> {
         let steps: [(&str, Step); 2] =
             [("backups", Keeper::back_up_if_due), ("rewinds", Keeper::rewind_if_due)];
+        let missing = Arc::<Mutex<_>>::default();
         for (name, step) in steps {
-            let keeper = Keeper { job: self.clone(), backups: backups.clone() };
+            let keeper =
+                Keeper { job: self.clone(), backups: backups.clone(), missing: missing.clone() };
             thread::Builder::new().name(name.into()).spawn(move || keeper.repeat(step))?;
         }
         Ok(())
@@ -158,6 +165,8 @@ impl Job {
 struct Keeper {
     job: Job,
     backups: Arc<Backups>,
+    /// A table that the job of this id has, and of which no copy was found. It may be one that no task waits for.
+    missing: Arc<Mutex<Option<(JobId, TableId)>>>,
 }
 
 type Step = fn(&Keeper, &mut Pace, JobStatus);
@@ -191,6 +200,9 @@ impl Keeper {
     }
 
     fn back_up_if_due(&self, pace: &mut Pace, status: JobStatus) {
+        if status.protection.as_ref().is_some_and(|it| it.is_unconfirmed) {
+            return self.confirm(status.id);
+        }
         let era = status.protection.as_ref().map(|it| it.era);
         if pace.rests(era) || status.protection.is_some_and(|it| it.is_stranded) {
             return;
@@ -205,6 +217,7 @@ impl Keeper {
             Some(era) => (job.client.copy_job_while(job.name(), to.clone(), None, &is_wanted))
                 .and_then(|_| job.order(Order::BackedUp(job.id, era))),
         };
+        self.note_missing(status.id, &outcome);
         let rest = match outcome {
             Ok(()) => *every,
             Err(Error::Refused(Refusal::Rewinding)) => Duration::ZERO,
@@ -218,6 +231,40 @@ impl Keeper {
             }
         };
         pace.rest = Some((Instant::now(), rest, era));
+    }
+
+    /// Lets a job have its verdict, if the tables of its results are all there.
+    fn confirm(&self, id: JobId) {
+        let found = self.job.order(Order::Confirming(id)).and_then(|()| self.find_tables(id));
+        self.note_missing(id, &found);
+        if found.is_ok() {
+            _ = self.job.order(Order::Confirm(id));
+        }
+    }
+
+    fn find_tables(&self, id: JobId) -> Result<(), Error> {
+        let (client, mut after) = (&self.job.client, None);
+        loop {
+            let Answer::Tables(page) = client.ask(Query::TablesOf(id, after))? else {
+                return Err(Error::Protocol);
+            };
+            let Some(&last) = page.last() else { return Ok(()) };
+            let store = client.identity()?.store.clone();
+            match client.0.background.wait(store.find_copies(&page)) {
+                // No backup could have these either.
+                Ok(()) | Err(MoveError::HasCleanup(_) | MoveError::TooManyTables) => {
+                    after = Some(last)
+                }
+                Err(error) => return Err(error.into()),
+            }
+            self.job.order(Order::Confirming(id))?;
+        }
+    }
+
+    fn note_missing(&self, id: JobId, outcome: &Result<(), Error>) {
+        if let Err(Error::NoCopy(table) | Error::Table(StoreError::Lost(table))) = outcome {
+            *self.missing.lock() = Some((id, *table));
+        }
     }
 
     fn rewind_if_due(&self, pace: &mut Pace, status: JobStatus) {
@@ -248,6 +295,10 @@ impl Keeper {
 
     /// Whether the job waits for a table without a copy, and has for long enough.
     fn has_starved(&self, pace: &mut Pace, status: &JobStatus) -> bool {
+        // Its home passes over this once the table has a copy again, or has been freed.
+        if let Some((id, table)) = self.missing.lock().filter(|it| it.0 == status.id) {
+            _ = self.job.client.identity().map(|it| it.store.tell_of_wait(table, id));
+        }
         let waits = self.job.client.waits(status.id).unwrap_or_default();
         if !waits
             .iter()

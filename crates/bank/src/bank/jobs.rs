@@ -726,7 +726,7 @@ impl Jobs {
         &mut self,
         id: JobId,
     ) -> Result<impl Iterator<Item = Share> + use<>, Refusal> {
-        if self.is_open(id) || self.get(id).is_some_and(Job::is_stranded) {
+        if self.is_open(id) || self.get(id).is_some_and(Job::is_in_suspense) {
             return Err(Refusal::StillRunning);
         }
         let job = self.by_id.remove(&id).inspect(|job| {

@@ -250,6 +250,10 @@ impl Lemmas {
         self.logs.get_mut(&job)?.tables.get_mut(&table)
     }
 
+    pub(super) fn tables_of(&self, job: JobId) -> Option<&BTreeMap<TableId, Share>> {
+        self.logs.get(&job).map(|log| &log.tables)
+    }
+
     /// Moves some of what is in memory into blobs.
     pub(super) fn tidy(&mut self, rules: &Rules) {
         self.index.tidy(rules.run_keys as usize, &mut self.parts);

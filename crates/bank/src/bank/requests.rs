@@ -181,7 +181,7 @@ impl Bank {
             }
             Request::Cancel(job) => {
                 self.end_early(job, Verdict::Cancelled);
-                rewind::give_up(self, job, Some(Verdict::Cancelled));
+                rewind::reveal(self, job, Some(Verdict::Cancelled));
                 Reply::Ok
             }
             Request::Retry(job) | Request::Update(job, _) | Request::SetProgram { job, .. }

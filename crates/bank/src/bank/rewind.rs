@@ -6,9 +6,12 @@
 //!
 //! A write-off **strands** each such job: its tasks are dropped, but it has no verdict until it is cancelled. The first bank
 //! keeps a **stand-in** for those of other homes, and strands that if the home is the bank that is lost.
-//! `journal/rewinds.md` has the reasons.
+//!
+//! No task waits for a lost table that only a result refers to. So a job with such tables is **unconfirmed** when its account
+//! closes, and can still go back, until a client has found them all. `journal/rewinds.md` has the reasons.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
 
 use allback_protocol::commit::{Refusal, Request};
 use allback_protocol::message::Lane;
@@ -16,7 +19,7 @@ use allback_protocol::names::Name;
 use allback_protocol::resumption::{Head, Progress};
 use allback_protocol::status::{Need, Verdict};
 use allback_protocol::suspension::{self, records};
-use allback_protocol::{BankId, JobId};
+use allback_protocol::{BankId, JobId, TableId};
 use serde::{Deserialize, Serialize};
 
 use super::channel::Item;
@@ -27,6 +30,7 @@ use super::{Bank, homes};
 /// About what a stand-in takes besides its first task.
 const STAND_IN_BYTES: usize = 1024;
 const MAX_TROUBLE_BYTES: usize = 500;
+const PAGE_TABLES: usize = 10_000;
 
 /// At the first bank: the jobs that could go on without their homes, by home and name.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -81,7 +85,7 @@ pub(super) fn redirect(bank: &Bank, request: &mut Request) -> Result<(), Refusal
         *id = bank.jobs.current(*id);
         if let Some(it) = bank.jobs.get(*id).and_then(Job::protection)
             && (is_change && it.understudy.is_some()
-                || (is_change || is_cut) && it.role == Role::Stranded)
+                || (is_change || is_cut) && matches!(it.role, Role::Stranded | Role::Unconfirmed))
         {
             return Err(Refusal::Rewinding);
         }
@@ -110,7 +114,9 @@ pub(super) fn note_backup(bank: &mut Bank, id: JobId, era: u64) -> Progress {
     let id = bank.jobs.current(id);
     if let Some(protection) = bank.jobs.protection_mut(id).filter(|it| it.era == era) {
         (protection.has_backup, protection.trouble) = (true, None);
-        bank.loads.release_hold(id);
+        if protection.role == Role::Leading {
+            bank.loads.release_hold(id);
+        }
         tell_first_bank(bank, id);
     }
     Progress::Whole(id)
@@ -129,7 +135,11 @@ pub(super) fn note_trouble(bank: &mut Bank, id: JobId, trouble: &str) -> Progres
 pub(crate) fn needs(bank: &Bank) -> impl Iterator<Item = (JobId, Need)> {
     bank.jobs.protected().filter(|(_, job)| job.may_rewind()).flat_map(|(id, job)| {
         let trouble = job.protection().and_then(|it| it.trouble.clone()).map(Need::Backup);
-        job.is_stranded().then_some(Need::Rewind).into_iter().chain(trouble).map(move |it| (id, it))
+        (job.role() == Role::Stranded)
+            .then_some(Need::Rewind)
+            .into_iter()
+            .chain(trouble)
+            .map(move |it| (id, it))
     })
 }
 
@@ -160,7 +170,7 @@ pub(super) fn look(bank: &Bank, old: JobId, head: &Head) -> Result<Progress, Ref
 pub(super) fn prepare(bank: &mut Bank, id: JobId, record: &mut records::Job) -> bool {
     let now = bank.jobs.get(id).expect("it was looked at").record(bank.clock.now_ms());
     if now.settings.deadline_unix_ms.is_some_and(|at| at <= bank.wall_ms()) {
-        give_up(bank, id, None);
+        reveal(bank, id, None);
         return false;
     }
     dismiss_understudy(bank, id);
@@ -180,16 +190,17 @@ pub(super) fn cast(bank: &mut Bank, understudy: JobId, leading: JobId) {
 pub(super) fn take_over(bank: &mut Bank, id: JobId) {
     if let Some(Role::Understudy(old)) = bank.jobs.get(id).map(Job::role) {
         bank.jobs.swap(old, id);
+        bank.loads.release_hold(old);
         bank.end_early(old, Verdict::Cancelled);
         forget_if_unseen(bank, old);
     }
     tell_first_bank(bank, id);
 }
 
-/// Ends a stranded job, with this `verdict` or else as failed.
-pub(super) fn give_up(bank: &mut Bank, id: JobId, verdict: Option<Verdict>) {
-    if bank.jobs.get(id).is_some_and(Job::is_stranded) {
-        bank.jobs.give_up(id, verdict).into_iter().for_each(|it| bank.events.push(it));
+/// Ends a job in suspense, with this `verdict` or else with the one that it has hidden.
+pub(super) fn reveal(bank: &mut Bank, id: JobId, verdict: Option<Verdict>) {
+    if bank.jobs.get(id).is_some_and(Job::is_in_suspense) {
+        bank.jobs.reveal(id, verdict).into_iter().for_each(|it| bank.events.push(it));
         note_fate(bank, id);
     }
 }
@@ -210,7 +221,43 @@ pub(super) fn note_fate(bank: &mut Bank, id: JobId) {
                 (it.understudy, it.trouble) = (None, trouble);
             }
         }
+        Role::Unconfirmed => await_confirmation(bank, id),
         Role::Stranded | Role::Replaced => {}
+    }
+}
+
+/// A job's account is about to close.
+pub(super) fn withhold_verdict(bank: &mut Bank, id: JobId) {
+    let runs = bank.jobs.get(id).is_some_and(|it| it.may_rewind() && it.role() == Role::Leading);
+    if runs
+        && !tables_of(bank, id, None).is_empty()
+        && let Some(protection) = bank.jobs.protection_mut(id).filter(|it| it.has_backup)
+    {
+        protection.role = Role::Unconfirmed;
+    }
+}
+
+/// A page of the tables that a job keeps until it is deleted.
+pub(crate) fn tables_of(bank: &Bank, id: JobId, after: Option<TableId>) -> Vec<TableId> {
+    let Some(job) = bank.jobs.get(id) else { return Vec::new() };
+    let ((results, offers), rest) = (job.tables(), (after.map_or(Unbounded, Excluded), Unbounded));
+    let lemmas = bank.lemmas.tables_of(id).filter(|_| job.keeps_lemmas());
+    let pages = lemmas.into_iter().chain([results]).flat_map(|it| it.range(rest).take(PAGE_TABLES));
+    let all = pages.map(|(&table, _)| table).chain(offers.filter(|&it| Some(it) > after));
+    BTreeSet::from_iter(all).into_iter().take(PAGE_TABLES).collect()
+}
+
+/// Gives a client another minute to confirm a job. A dead one must not keep the verdict back for ever.
+pub(super) fn await_confirmation(bank: &mut Bank, id: JobId) {
+    if bank.jobs.get(id).is_some_and(|it| it.role() == Role::Unconfirmed) {
+        bank.loads.hold(id, bank.clock.now_ms());
+    }
+}
+
+/// A client has found the tables of a job, or none has looked for them in time.
+pub(super) fn confirm(bank: &mut Bank, id: JobId) {
+    if bank.jobs.get(id).is_some_and(|it| it.role() == Role::Unconfirmed) {
+        reveal(bank, id, None);
     }
 }
 

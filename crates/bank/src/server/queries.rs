@@ -286,6 +286,9 @@ impl Leader {
             &Query::Lemma(job, key) => {
                 Answer::Lemmas(Vec::from_iter(state.bank.lemmas.get(jobs.current(job), key)))
             }
+            &Query::TablesOf(job, after) => {
+                Answer::Tables(crate::bank::rewind::tables_of(bank, job, after))
+            }
             Query::Best { job, name } => match jobs.get(jobs.current(*job)) {
                 Some(job) => Answer::Outputs(job.offers().best(name).into_iter().collect()),
                 None => Answer::Jobs(Vec::new()),

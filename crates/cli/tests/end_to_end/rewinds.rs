@@ -118,6 +118,24 @@ fn a_job_goes_back_to_its_start_with_the_tables_of_its_first_task() {
 }
 
 #[test]
+fn a_job_is_not_done_with_a_result_whose_table_is_lost() {
+    let turn = Turn::take();
+    let up = banks_alone(&turn, 1);
+    let (client, spot) = (up.client(), machines(&turn, &up, "spot"));
+    let gate = Gate::new(&turn, "gate");
+    let task = Do::All(vec![Do::Put { len: 3000 }, Do::Spawn(Do::Wait(gate.clone()).into())]);
+    let backups = Backups::new(turn.path("place"), HOUR).rewind_after(Duration::ZERO);
+    let job = client.with_backups(backups).submit("job", &task).unwrap();
+    eventually("the first task has counted", || job.status().unwrap().tally.finished == 1);
+    drop(spot);
+    gate.open();
+    let _new = machines(&turn, &up, "new");
+    assert_eq!(done(&job).rewinds, 1);
+    let table: allback::TableRef = job.results().next().unwrap().unwrap();
+    assert_eq!(*client.map(&table).unwrap(), pattern(3000));
+}
+
+#[test]
 fn a_write_off_sends_jobs_back_whichever_bank_was_their_home() {
     let turn = Turn::take();
     let up = Up::with_test_tasks(&turn, "--banks 3 --workers 3 --slots 8");

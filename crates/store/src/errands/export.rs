@@ -50,6 +50,11 @@ impl Store {
         self.run(move |node| write(node, place, index, originals, earlier)).await
     }
 
+    /// Looks that these tables, and all that they contain, have live copies. Some share must keep them meanwhile.
+    pub async fn find_copies(&self, tables: &[TableId]) -> Result<(), MoveError> {
+        self.survey(tables).await.map(drop)
+    }
+
     /// An index in which no content has its pieces yet, and an original for each content.
     async fn survey(&self, outermost: &[TableId]) -> Result<(Index, Vec<Original>), MoveError> {
         let mut shape = Shape::default();

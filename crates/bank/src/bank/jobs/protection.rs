@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use allback_credit::Share;
 use allback_protocol::goal::GoalKey;
 use allback_protocol::status::{self, EventKind, Verdict};
 use allback_protocol::suspension::records;
-use allback_protocol::{JobId, codec};
+use allback_protocol::{JobId, TableId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::{Job, Jobs, Phase};
@@ -33,6 +34,8 @@ pub(in crate::bank) enum Role {
     Leading,
     /// It has the name, but has been ended for a write-off. Clients see it as running.
     Stranded,
+    /// It has the name, and its account has closed. Clients see it as running until its results' tables have been found.
+    Unconfirmed,
     /// It is being built to take this one's place. No client sees it.
     Understudy(JobId),
     /// Its place has been taken. No client sees it.
@@ -59,6 +62,7 @@ impl Protection {
             era: self.era,
             has_backup: self.has_backup,
             is_stranded: self.role == Role::Stranded,
+            is_unconfirmed: self.role == Role::Unconfirmed,
             trouble: self.trouble.clone(),
         }
     }
@@ -95,7 +99,7 @@ impl Job {
 
     /// Whether it has its name, and is listed.
     pub fn is_shown(&self) -> bool {
-        matches!(self.role(), Role::Leading | Role::Stranded)
+        matches!(self.role(), Role::Leading | Role::Stranded | Role::Unconfirmed)
     }
 
     /// The verdict that clients are told.
@@ -108,15 +112,23 @@ impl Job {
         self.protection.is_some() && self.shown_verdict().is_none()
     }
 
-    pub fn is_stranded(&self) -> bool {
-        self.role() == Role::Stranded
+    /// Whether it has ended or is ending, and clients are not told since it may yet go back.
+    pub fn is_in_suspense(&self) -> bool {
+        matches!(self.role(), Role::Stranded | Role::Unconfirmed)
+    }
+
+    /// The tables that its results refer to, and those that its offers do.
+    pub(in crate::bank) fn tables(
+        &self,
+    ) -> (&BTreeMap<TableId, Share>, impl Iterator<Item = TableId>) {
+        (&self.tables, self.offers.shares().map(Share::account))
     }
 
     /// Whether it is protected, and nothing has decided its verdict.
     pub(in crate::bank) fn may_rewind(&self) -> bool {
         let is_whole = self.resumed.is_none_or(|it| it.is_whole);
         let runs = self.role() == Role::Leading && self.fate().is_none() && is_whole;
-        self.protection.is_some() && (runs || self.is_stranded())
+        self.protection.is_some() && (runs || self.is_in_suspense())
     }
 
     /// Whether this `copy`, which has that `record`, is one that it may go back to.
@@ -174,13 +186,13 @@ impl Jobs {
         self.protect(understudy, new);
     }
 
-    /// A stranded job gets this `verdict`, or else that of its write-off. If its account has closed, gives the announcement.
-    pub(in crate::bank) fn give_up(
+    /// A job in suspense gets this `verdict`, or else the one that it has hidden. If its account has closed, gives the announcement.
+    pub(in crate::bank) fn reveal(
         &mut self,
         id: JobId,
         verdict: Option<Verdict>,
     ) -> Option<EventKind> {
-        let job = self.by_id.get_mut(&id).filter(|it| it.is_stranded())?;
+        let job = self.by_id.get_mut(&id).filter(|it| it.is_in_suspense())?;
         job.protection.as_mut()?.role = Role::Leading;
         if let (Phase::Ending(fate) | Phase::Over(fate), Some(verdict)) = (&mut job.phase, verdict)
         {

@@ -217,6 +217,7 @@ pub(super) fn accept_record(bank: &mut Bank, id: JobId, Record { job, age_ms }: 
     bank.jobs.make_room(id, &bank.rules);
     bank.jobs.start_clock(id, bank.clock.now_ms(), age_ms);
     crate::bank::settings::adopt(bank, id);
+    crate::bank::rewind::await_confirmation(bank, id);
 }
 
 /// At the first bank, which answers for the names and jobs of `from` after this.

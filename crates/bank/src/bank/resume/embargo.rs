@@ -67,7 +67,6 @@ impl Embargo {
 /// Lays and lifts embargoes. Call it in every entry, before any task is handed out.
 pub(in crate::bank) fn tend_embargoes(bank: &mut Bank) {
     let mut laid = std::mem::take(&mut bank.loads.embargoes.laid);
-    bank.loads.held.retain(|_, until_ms| bank.clock.now_ms() < *until_ms);
     let held = bank.loads.held.keys().copied();
     bank.loads.unfinished().chain(held).for_each(|job| _ = laid.entry(job).or_default());
     laid.retain(|&job, told| {

@@ -46,7 +46,8 @@ pub(crate) struct Loads {
     ending: BTreeSet<JobId>,
     #[serde(default)]
     pub embargoes: Embargoes,
-    /// The new jobs that are under an embargo until their first backup, or else until this time.
+    /// The protected jobs that wait for a client, each at most until this time: for their first backup, or for its word
+    /// that their tables are there.
     #[serde(default)]
     held: BTreeMap<JobId, u64>,
 }
@@ -99,7 +100,7 @@ impl Loads {
         self.unfinished().map(|job| (self.by_job[&job].heard_ms + GIVE_UP_MS, job)).min()
     }
 
-    /// Keeps a new job from starting, so that it can go back to its very start.
+    /// A new job is under an embargo meanwhile, so that it can go back to its very start. No job leaves its home meanwhile.
     pub(super) fn hold(&mut self, job: JobId, now_ms: u64) {
         self.held.insert(job, now_ms + GIVE_UP_MS);
     }
@@ -167,6 +168,14 @@ pub(super) fn serve(
         Order::Protect(job) => rewind::protect(bank, job),
         Order::BackedUp(job, era) => Ok(rewind::note_backup(bank, job, era)),
         Order::Trouble(job, trouble) => Ok(rewind::note_trouble(bank, job, &trouble)),
+        Order::Confirming(job) => {
+            rewind::await_confirmation(bank, job);
+            Ok(Progress::Whole(job))
+        }
+        Order::Confirm(job) => {
+            rewind::confirm(bank, job);
+            Ok(Progress::Whole(job))
+        }
         Order::Ask(job) => advance(bank, job, |_, _| Ok(())),
         Order::Abandon(job) => {
             if let Progress::Loading { .. } = progress_of(bank, job)? {
@@ -221,8 +230,10 @@ pub(super) fn note_new_program(bank: &mut Bank, job: JobId) {
     }
 }
 
-/// Fails the jobs whose clients are gone. Nothing else would give them a verdict.
+/// Fails the jobs whose clients are gone. Nothing else would give them a verdict. Protected jobs just go on.
 pub(super) fn give_up_silent(bank: &mut Bank) {
+    let lapsed = bank.loads.held.extract_if(.., |_, until_ms| *until_ms <= bank.clock.now_ms());
+    Vec::from_iter(lapsed).into_iter().for_each(|(job, _)| rewind::confirm(bank, job));
     while let Some((_, job)) = bank.loads.first_due().filter(|it| it.0 <= bank.clock.now_ms()) {
         bank.end_early(job, cut_short());
         bank.loads.end(job);
