@@ -459,6 +459,8 @@ pub enum Entry {
 pub enum Shape {
     /// A few tasks, over in milliseconds.
     Short,
+    /// The same without any table, for a cluster that loses some.
+    Bare,
     /// Hundreds of tasks.
     Bushy,
     /// Each task sends the next to another worker and sheds a leaf, until credit cannot be split.

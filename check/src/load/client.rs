@@ -147,7 +147,7 @@ pub enum Mix {
     Journeys,
     /// Like `Hoard`, beside such jobs
     Nomads,
-    /// Such jobs alone, which go back to their backups by themselves
+    /// Such jobs that go back to their backups by themselves, beside short ones that have no table to lose
     Survivors,
     /// Jobs that have owners, deadlines, bills, sticky keys and pools, beside short ones
     Service,
@@ -379,7 +379,10 @@ impl Mix {
                 let journeys = vec![Work::Trials("journey", mover::trial); 4];
                 [jobs(&[Short, Short]), vec![Work::Pins], journeys].concat()
             }
-            Mix::Survivors => vec![Work::Trials("journey", super::survivor::trial); 3],
+            Mix::Survivors => {
+                let journeys = vec![Work::Trials("journey", super::survivor::trial); 3];
+                [jobs(&[Bare, Bare]), journeys].concat()
+            }
             Mix::Nomads => {
                 [Mix::Hoard.lanes(), vec![Work::Trials("journey", mover::trial); 2]].concat()
             }
@@ -500,7 +503,7 @@ impl Load {
     fn submit_as(&self, job: JobNumber, shape: Shape, cancel: bool) -> Option<Chore> {
         let mut rng = Rng::with_seed(job);
         let size = match shape {
-            Shape::Short | Shape::Slow | Shape::Large => rng.u32(1..=8),
+            Shape::Short | Shape::Bare | Shape::Slow | Shape::Large => rng.u32(1..=8),
             Shape::Bushy | Shape::Bulky | Shape::Doomed => rng.u32(20..200),
             Shape::Waiting | Shape::Pruned => rng.u32(20..200),
             Shape::Ranked => rng.u32(300..1_000),
@@ -524,7 +527,7 @@ impl Load {
         let with_table = match shape {
             _ if self.mix.has_provers() || shape.is_search() => false,
             Shape::Chain | Shape::Abandoned | Shape::Hops | Shape::Lingering => true,
-            Shape::Tower | Shape::Library | Shape::Line | Shape::KeptLine => false,
+            Shape::Bare | Shape::Tower | Shape::Library | Shape::Line | Shape::KeptLine => false,
             _ => rng.u8(..8) == 0,
         };
         let held = if with_table { self.put(&mut rng) } else { None };

@@ -126,6 +126,7 @@ impl Run {
             // A run that waits for a table gives up its slots.
             Shape::Wide => true,
             // A flush would outlast the task, and its replacement would spawn that child again.
+            Shape::Bare => true,
             Shape::Fallback => branch.is_bad(),
             _ => false,
         };
