@@ -25,6 +25,9 @@ impl Identity {
         notes: &RefCell<Notes>,
         round: impl Future<Output = T>,
     ) -> T {
+        if !self.shared.rewinds {
+            return round.await;
+        }
         // A client that starts again finds its job by the id that it has written down.
         let backup = notes.borrow().backup.clone();
         if let Some(copy) = backup {
@@ -32,11 +35,10 @@ impl Identity {
         }
         let mut round = pin!(round);
         let mut guard = pin!(async {
-            while self.shared.rewinds {
+            loop {
                 self.sleep(ms(300)).await;
                 self.rewind(root, notes, false).await;
             }
-            std::future::pending::<()>().await
         });
         std::future::poll_fn(|cx| {
             _ = guard.as_mut().poll(cx);
