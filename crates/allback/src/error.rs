@@ -66,11 +66,6 @@ pub enum Error {
     /// The job has left this cluster for this place, so what has been read of it here is not all.
     #[error("the job was suspended to {0}: read the rest of it where it is resumed")]
     Suspended(String),
-    /// A job was not suspended or backed up, since every worker with a copy of this table of it has gone.
-    #[error(
-        "the job was not suspended: table {0} is out of reach, since no live worker has a copy: `allback status` says what is down"
-    )]
-    NoCopy(allback_protocol::TableId),
     /// The cluster has not taken all of a suspended job, and keeps nothing of it.
     #[error("the job was not resumed: {0}")]
     NotResumed(String),

@@ -212,12 +212,12 @@ impl Keeper {
             let latest = job.latest.lock();
             latest.id == status.id && latest.verdict.is_none() && !self.has_left()
         };
+        let on_fault = |fault: &_| self.note_missing(status.id, fault);
         let outcome = match era {
             None => job.order(Order::Protect(job.id)),
-            Some(era) => (job.client.copy_job_while(job.name(), to.clone(), None, &is_wanted))
+            Some(era) => (job.client.copy_job(job.name(), to.clone(), None, &is_wanted, &on_fault))
                 .and_then(|_| job.order(Order::BackedUp(job.id, era))),
         };
-        self.note_missing(status.id, &outcome);
         let rest = match outcome {
             Ok(()) => *every,
             Err(Error::Refused(Refusal::Rewinding)) => Duration::ZERO,
@@ -236,7 +236,6 @@ impl Keeper {
     /// Lets a job have its verdict, if the tables of its results are all there.
     fn confirm(&self, id: JobId) {
         let found = self.job.order(Order::Confirming(id)).and_then(|()| self.find_tables(id));
-        self.note_missing(id, &found);
         if found.is_ok() {
             _ = self.job.order(Order::Confirm(id));
         }
@@ -255,14 +254,17 @@ impl Keeper {
                 Ok(()) | Err(MoveError::HasCleanup(_) | MoveError::TooManyTables) => {
                     after = Some(last)
                 }
-                Err(error) => return Err(error.into()),
+                Err(fault) => {
+                    self.note_missing(id, &fault);
+                    return Err(fault.into());
+                }
             }
             self.job.order(Order::Confirming(id))?;
         }
     }
 
-    fn note_missing(&self, id: JobId, outcome: &Result<(), Error>) {
-        if let Err(Error::NoCopy(table) | Error::Table(StoreError::Lost(table))) = outcome {
+    fn note_missing(&self, id: JobId, fault: &MoveError) {
+        if let MoveError::NoCopy(table) | MoveError::Table(StoreError::Lost(table)) = fault {
             *self.missing.lock() = Some((id, *table));
         }
     }

@@ -9,7 +9,7 @@ use allback_protocol::commit::{Refusal, Reply, Request};
 use allback_protocol::message::{Answer, Query};
 use allback_protocol::status::{JobStatus, Verdict};
 use allback_protocol::suspension::{Audit, Cut, LEASE, Mode, Order, Progress};
-use allback_store::{Store, StoreError};
+use allback_store::{MoveError, Store, StoreError};
 use futures_util::stream::{self, FuturesOrdered, StreamExt, TryStreamExt};
 use tokio::time::{sleep, timeout};
 
@@ -78,6 +78,18 @@ impl Client {
         grace: Option<Duration>,
         is_wanted: &dyn Fn() -> bool,
     ) -> Result<JobCopy, Error> {
+        self.copy_job(name, to, grace, is_wanted, &|_| {})
+    }
+
+    /// The same. If the job's tables cannot be copied, `on_fault` gets the cause.
+    pub(super) fn copy_job(
+        &self,
+        name: &str,
+        to: Location,
+        grace: Option<Duration>,
+        is_wanted: &dyn Fn() -> bool,
+        on_fault: &dyn Fn(&MoveError),
+    ) -> Result<JobCopy, Error> {
         let stop =
             |it: Duration| Mode::Stop { grace_ms: it.as_millis().try_into().unwrap_or(u32::MAX) };
         let mode = grace.map_or(Mode::KeepRunning, stop);
@@ -87,8 +99,16 @@ impl Client {
                 return find_copy(Storage::open(to).await, &status, verdict).await;
             }
             let storage = &Storage::create(to).await?;
-            let attempt =
-                Attempt { client: self, job: status.id, call: 0, mode, store, storage, is_wanted };
+            let attempt = Attempt {
+                client: self,
+                job: status.id,
+                call: 0,
+                mode,
+                store,
+                storage,
+                is_wanted,
+                on_fault,
+            };
             try_out(storage, &status).await?;
             attempt.repeat(&status).await
         })
@@ -157,6 +177,7 @@ struct Attempt<'a> {
     store: &'a Store,
     storage: &'a Storage,
     is_wanted: &'a dyn Fn() -> bool,
+    on_fault: &'a dyn Fn(&MoveError),
 }
 
 impl Attempt<'_> {
@@ -288,7 +309,8 @@ impl Attempt<'_> {
         let (tables, place) = (Vec::from_iter(tables), (self.storage, draft.edition()));
         let most_age = if self.mode == Mode::KeepRunning { BACKUP_AGE } else { SUSPENSION_AGE };
         let earlier = (draft.earlier_tables().await?, most_age);
-        Ok(draft.seal(&self.store.export(&tables, place, earlier).await?).await?)
+        let index = self.store.export(&tables, place, earlier).await.inspect_err(self.on_fault)?;
+        Ok(draft.seal(&index).await?)
     }
 
     /// A job does not end for a copy that its own cluster could not resume.
