@@ -48,7 +48,7 @@ but each job has its own entry, and the sweep counts all tables without a copy.
 **A wrong guess: that the task's thread could tell, whenever it looks whether it is cancelled.** It looks only when something has been cancelled, so no job was ever named.
 
 **Another: that a job always waits for a table that it has lost.** One in a result is read by no task. But a backup needs every table, so one that fails for a table counts as a wait of its job.
-That leaves the time since the last backup, in which a job could lose a result's table and be `done`. We saw it while writing the check, whose jobs last ten seconds and emit 60 tables each.
+That leaves the time since the last backup, in which a job could lose a result's table and be `done`. We thought of it while writing the check, whose jobs emit 60 tables each.
 
 | option | |
 |---|---|
@@ -56,3 +56,6 @@ That leaves the time since the last backup, in which a job could lose a result's
 | The home asks the tables' homes | It would have to walk the nested tables of all banks, which only a client's store does today. |
 | Keep the job open for a last backup | The home would hold a share, and need to know that it is the only one. |
 | **Hide the verdict until a client has found the tables** | Chosen. The job is **unconfirmed**, which is almost the same as stranded, and the search is the first half of a backup. Without a client the verdict comes after a minute, so that a job which has lost nothing still ends. |
+
+After the verdict nothing protects those tables, and a machine counts as live for a lease after its death. The check's first scenario overlooked that: its journeys lasted 6 s, and six clients hung on tables that were lost
+as their jobs ended. Its journeys now last until the faults are over.

@@ -303,6 +303,10 @@ pub enum Entry {
         until: Time,
         what: String,
     },
+    /// A protected journey has been deleted. Since then it may have kept tables under ids that no task was shown.
+    Protected {
+        since: Time,
+    },
     /// A journey was deleted, to go on from the backup that began at `since`.
     Rewound {
         journey: u64,

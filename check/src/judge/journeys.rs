@@ -19,6 +19,12 @@ struct Journey<'a> {
 }
 
 pub fn judge(history: &History, report: &mut Report) {
+    let has = |is_it: fn(&Entry) -> bool| history.lines.iter().any(|line| is_it(&line.entry));
+    if has(|it| matches!(it, Entry::Protected { .. }))
+        && !has(|it| matches!(it, Entry::Rewound { .. }))
+    {
+        report.broken(Promise::Evidence, history.end, "no protected journey went back".into());
+    }
     for (number, mut journey) in journeys(history) {
         let Some(arrived) = journey.arrived else { continue };
         for (since, at, step) in journey.saved {

@@ -184,9 +184,15 @@ fn files_go(history: &History, report: &mut Report, lives: &HashMap<&str, Life>)
         _ => None,
     });
     let returns: Vec<(&str, Time)> = returns.collect();
+    let protected = Vec::from_iter(history.lines.iter().filter_map(|line| match line.entry {
+        Entry::Protected { since } => Some(since..line.at),
+        _ => None,
+    }));
     let mut judge = |node: &str, file: &str, appeared: Time, until: Time| {
         let table = file.split(".draft").next().unwrap_or(file);
         let ended = lives.get(table).map_or(appeared, |life| life.ended);
+        let keepers = protected.iter().filter(|it| it.contains(&appeared));
+        let ended = keepers.map(|it| it.end).fold(ended, Time::max);
         // Nobody can delete a file on a machine that is gone, or whose worker is down.
         let returns = returns.iter().filter(|&&(back, at)| back == node && at < until);
         let since = returns.map(|&(_, at)| at).fold(ended, Time::max);

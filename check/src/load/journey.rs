@@ -31,8 +31,14 @@ pub struct Journey {
 #[derive(Serialize, Deserialize)]
 pub enum Part {
     Start,
+    /// The same, but it then keeps the job open until the faults are over.
+    StartAndStay,
     Ask(u32),
-    Walk { walk: u32, from: u32, state: Option<Table> },
+    Walk {
+        walk: u32,
+        from: u32,
+        state: Option<Table>,
+    },
     Gather(u32),
     Read(Table),
     Unique,
@@ -67,6 +73,17 @@ impl Run {
                 cx.spawn_at(away(), &self.task(Part::Ask(scope)))?;
                 cx.spawn_at(away(), &walk(SCOPES + scope))
             }),
+            Part::StartAndStay => {
+                self.play(Part::Start, cx).and_then(|()| cx.flush(0))?;
+                while !std::fs::exists("finish")? {
+                    if cx.is_cancelled() {
+                        return Err(Error::Cancelled);
+                    }
+                    sleep(Duration::from_millis(300));
+                    self.note(None);
+                }
+                Ok(())
+            }
             Part::Ask(scope) => cx.scope(&self.task(Part::Gather(scope)), |cx| {
                 cx.wait_for(goal_of(scope).to_le_bytes(), &walk(goal_of(scope)))?;
                 cx.spawn_at(away(), &walk(scope))

@@ -12,10 +12,11 @@ use super::client::persist;
 use super::journey::{Journey, Part, audit};
 use crate::record::{self, Entry};
 
-/// Runs a journey, and deletes it. Says what was wrong with its end, or with what was seen on the way.
+/// Runs a journey that outlasts the faults, since its tables are not protected once it has ended. Then deletes it.
+/// Says what was wrong with its end, or with what was seen on the way.
 pub fn trial(client: &Client, name: &str, journey: u64) -> Result<Option<String>, Error> {
     let (place, first) =
-        (format!("/run/places/{name}"), Journey { number: journey, part: Part::Start });
+        (format!("/run/places/{name}"), Journey { number: journey, part: Part::StartAndStay });
     let (since, began) = (record::now(), Instant::now());
     // A client of its own, which stays only for the first backup.
     let founder = persist(|| client.reconnect())?;
@@ -25,7 +26,8 @@ pub fn trial(client: &Client, name: &str, journey: u64) -> Result<Option<String>
     let plain = Waiter::start(&format!("wait {name} --json"))?;
     let (mut keepers, mut rewinds) = (Vec::new(), 0);
     let wrong = loop {
-        let rest = Duration::from_millis(fastrand::u64(..6_000));
+        let rest =
+            Duration::from_millis(if keepers.is_empty() { 500 } else { fastrand::u64(..12_000) });
         let status = persist(|| job.wait_timeout(rest))?;
         if status.rewinds < rewinds {
             break Some(format!("{} rewinds after {rewinds}", status.rewinds));
@@ -43,7 +45,9 @@ pub fn trial(client: &Client, name: &str, journey: u64) -> Result<Option<String>
         }
         if status.protection.is_some_and(|it| it.has_backup) {
             founder.leave();
-            if keepers.len() == 2 {
+            if keepers.len() == 2 && fs::exists("finish")? {
+                continue;
+            } else if keepers.len() == 2 {
                 keepers.swap_remove(fastrand::usize(..2));
             }
             let flags = format!("--back-up-to {place} --every 1s --rewind-after 1s");
@@ -53,6 +57,7 @@ pub fn trial(client: &Client, name: &str, journey: u64) -> Result<Option<String>
     drop(keepers);
     founder.leave();
     persist(|| job.cancel().and_then(|()| job.wait()).and_then(|_| job.delete())).ok();
+    record::write(Entry::Protected { since });
     fs::remove_dir_all(&place).ok();
     Ok(wrong)
 }

@@ -84,7 +84,7 @@ pub const FULL: &[Scenario] = &[
     ]),
     // Each time, a third of the workers lose their disks at once, and with those some tables.
     scenario("journeys-rewinds", Layout { workers: 6, ..mix(Mix::Survivors) }, 1, &[
-        Calm(4_000), Disk(Third, Empty), Calm(8_000), Disk(Third, Empty), Crash(Leader), Calm(8_000), Disk(Third, Empty),
+        Calm(2_000), Disk(Third, Empty), Calm(8_000), Disk(Third, Empty), Crash(Leader), Calm(8_000), Disk(Third, Empty),
         Calm(20_000),
     ]),
     // One job lasts through all of this, and no machine does. Every seat moves twice.
