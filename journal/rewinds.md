@@ -59,3 +59,9 @@ That leaves the time since the last backup, in which a job could lose a result's
 
 After the verdict nothing protects those tables, and a machine counts as live for a lease after its death. The check's first scenario overlooked that: its journeys lasted 6 s, and six clients hung on tables that were lost
 as their jobs ended. Its journeys now last until the faults are over.
+
+## Figures
+
+One run each, unoptimised, on four busy cores. The job from the top lost 20 of its 60 machines, went back once under `--rewind-after 5s`, and was exact 37 s after the loss.
+In the check's `journeys-rewinds`, four of six jobs went back, 12 to 15 s after the first of three losses, under `--rewind-after 1s`. Most of that is finding out: a lease, 5 s in which a backup waits for the table, and 3 s before `status` names a wait.
+What backups and a rewind cost a job of full size has not been measured.
