@@ -23,7 +23,7 @@ fn no_protected_job_is_lost_with_a_bank_even_if_its_client_dies_meanwhile() {
         world.run(ms(3000));
         for _ in 0..6 {
             let steps = [Step::Work(ms(20_000)), Step::Emit { tables: 0, padding: 0 }];
-            let (here, there) = (world.task(steps.clone()), world.task(steps));
+            let (here, there) = (world.task(steps), world.task(steps));
             let root = world.task([Step::spawn(here), Step::spawn_at(Place::Away(0), there)]);
             world.submit(Mission { streams: true, ..Mission::new(root) });
         }
