@@ -42,6 +42,16 @@ A bank that was down knows nothing of its lease, and gets what is left of that o
 
 In the simulator, the write-off waits 12 to 15 s with a witness and 660 to 664 s without. Leaders behind the cut are killed meanwhile. They still answer after 5 minutes, and never once the wait is over.
 
+The outside check has the same on real processes, with a client behind the cut. In one run each, that was last answered so long after the cut:
+
+| scenario | last answer | the command returned |
+|---|---|---|
+| `lease-crashes`, with a witness | 2.4 s | 19 s |
+| `lease-runs-out` | 600 s | 665 s |
+| `lease-without-a-witness`, where a replica is killed every 4 s and each election takes 20 s off | 148 s | 664 s |
+
+A bank that overlooked its pause and the second bank that it missed failed both `lease-crashes` and `lease-sleep`.
+
 **The first bank looks again as it takes the order.** At first only the command looked, and we took the gap for a round trip. But each look waits 2 s for the lost bank, and the command may be paused.
 On real processes, a bank that had returned and was sound was then written off with its job. Now the order says for how long the first bank had not heard that bank. The leader refuses it if that silence has been broken, and otherwise closes that bank's link.
 A new link is welcomed only through the log, and so behind the order. A position in the order would have needed a stored field, and would miss a bank that only calls.

@@ -15,3 +15,4 @@ a follower that is behind reports a small state, and a seat that is still starti
 **Cost.** A stop may begin 40 ms later. A dead seat counts too. Machines that share a network file system are still counted apart, and another program can fill the disk after the check.
 
 **Tests.** `room_tests` in `crates/replica/src/stop/conductor.rs` gives the answers in each order. All three failed before.
+The outside check's `stop-cramped` gives `stop` the least room that it accepts. It at first passed a build that took the largest need for the sum, so it now begins with an ordinary stop, which leaves no old logs to make room. That build then fails.
