@@ -164,7 +164,7 @@ All the decisions follow by subject.
 - [Two paths of a file](two-paths-of-a-file.md): the client's and the copy's are equal in a job.
 - [One path for a copy](one-path-for-a-copy.md): a shipped program lies in the same folder on every machine.
 - [One watch for a copy](one-watch-for-a-copy.md): any change voids a machine's runs, and turns find the task to blame.
-- [Writes and walks](writes-and-walks.md): each file has a watch, a lease clears its openings, and no `du` passes.
+- [Writes and walks](writes-and-walks.md): each file has a watch, a lease clears its openings, and only a whole `du` passes.
 - [Provers that write](provers-that-write.md): a prover's folder is read-only too, since every way to allow a write gave wrong answers.
 - [What became a rule](what-became-a-rule.md): a check of six wrong answers that were said to have no cure.
 - [A program's own bugs](a-programs-own-bugs.md): two wrong answers that became rules for users, and their controls.

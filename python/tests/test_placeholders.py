@@ -144,7 +144,27 @@ def test_only_the_task_that_looks_is_blamed_whichever_worker_it_is_on(tmp_path):
         assert client(cluster, code, cwd="src") == "{False}"
 
 
-def test_walks_from_outside_cost_runs_and_no_task_is_blamed(tmp_path, tmp_path_factory):
+def test_whole_walks_from_outside_cost_no_run(tmp_path, tmp_path_factory):
+    programs = tmp_path_factory.mktemp("programs")
+    code = f"""
+        import os, time
+        @allback.task
+        def think(cx):
+            print("run", file=open("{tmp_path}/runs", "a"))
+            while not os.path.exists("{tmp_path}/end"): time.sleep(0.01)
+        client.submit("job", think)
+    """
+    with allback.LocalCluster(1) as cluster:
+        client(cluster, code, cwd="src", env={"ALLBACK_PROGRAM_DIR": str(programs)})
+        within(60, Path("runs").exists)
+        for walk in [["du"], ["find"], ["ls", "-RA"]] * 10:
+            assert b"deep" in subprocess.check_output([*walk, programs])
+        Path("end").touch()
+        cluster.job("job").wait(60)
+    assert Path("runs").read_text() == "run\n"
+
+
+def test_partial_walks_from_outside_cost_runs_and_no_task_is_blamed(tmp_path, tmp_path_factory):
     programs = tmp_path_factory.mktemp("programs")
     code = f"""
         import os, time
@@ -156,10 +176,10 @@ def test_walks_from_outside_cost_runs_and_no_task_is_blamed(tmp_path, tmp_path_f
     """
     with allback.LocalCluster(1) as cluster:
         client(cluster, code, cwd="src", env={"ALLBACK_PROGRAM_DIR": str(programs)})
-        for walk in ["du", "find"] * 4:
+        for walk in ["du --exclude refs", "find -name refs -prune -o -print"] * 4:
             within(60, Path("begun").exists)
             Path("begun").unlink()
-            assert b"deep" in subprocess.check_output([walk, programs])
+            assert b"deep" in subprocess.check_output(walk.split(), cwd=programs)
         within(60, Path("begun").exists)
         Path("end").touch()
         cluster.job("job").wait(60)

@@ -20,10 +20,10 @@ use crate::scratch::{FOLDER_PREFIX, Scratch, remove_all};
 use crate::watch::{SIGN, Watch, Witness};
 use crate::watcher::Watcher;
 use crate::wire::link_to_wire;
-use crate::{Error, links};
+use crate::{Error, links, walks};
 
 /// The folder in a copy that has the program's files.
-const FILES: &str = "files";
+pub(crate) const FILES: &str = "files";
 const DIGITS: usize = 24;
 
 /// The folder that has the copies. `$TMPDIR` would not do, since it may be another on each machine.
@@ -133,6 +133,7 @@ impl Program {
     /// Gives the folder inside `folder` that has the files.
     pub(crate) fn unpack(&self, folder: &Path) -> io::Result<PathBuf> {
         let (top, draft) = (folder.join(FILES), folder.join(Name::random()));
+        walks::prepare(folder);
         if !top.exists() {
             // The first of several workers to finish wins. With a lock, one that is paused would hold up the others.
             let made = self.write_files(folder, &draft).and_then(|()| fs::rename(&draft, &top));
@@ -270,16 +271,23 @@ mod tests {
     }
 
     #[test]
-    fn every_listing_of_a_placeholder_is_a_use_and_one_from_above_is_put_down_to_a_walk() {
+    fn every_listing_of_a_placeholder_is_a_use_but_for_a_whole_walk_from_above() {
         let [start, _] = &starts();
-        assert!(verdict(start, "ls .. . data").is_ok());
-        for script in
-            ["du ../..", "ls -RA ..", "ls .. ../porch; ls .git .git/a .git/b", "ls .git/a; du .."]
-        {
+        for script in ["ls .. . data", "du ../..; find ../..; du ../..", "ls -RA .."] {
+            assert!(verdict(start, script).is_ok(), "{script}");
+        }
+        // A walker stalls, prunes or dies, and a task lists what that has left out.
+        for script in [
+            "ls ../entrance-*; ls .git .git/a .git/b",
+            "ls ../entrance-*; ls .git .git/a .git/b; du .git; ls ../way-*",
+            "ls ../entrance-*; ls .git .git/a; ls ../way-*; ls .git/b",
+            "du --exclude .git ..; du .git; du --exclude .git ..",
+            "du --exclude a ..",
+        ] {
             let verdict = verdict(start, script);
             assert!(matches!(verdict, Err(Error::Walked(_))), "{script}: {verdict:?}");
         }
-        for script in ["du", "ls .git", "du; ls ..", "ls .. ../..; ls .git"] {
+        for script in ["du", "ls .git", "du; ls ..", "ls .. ../..; ls .git", "ls .git/a; du .."] {
             let verdict = verdict(start, script);
             assert!(matches!(verdict, Err(Error::LeftBehind(_))), "{script}: {verdict:?}");
         }

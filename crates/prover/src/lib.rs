@@ -60,6 +60,7 @@ mod stand_in;
 mod stderr;
 mod temporary;
 mod turns;
+mod walks;
 mod watch;
 mod watcher;
 mod wire;
@@ -263,7 +264,7 @@ pub enum Error {
     /// This placeholder was used during a walk from above the job's files. The task runs again.
     #[error(
         "the run does not count, since something has walked into the job's copy from above and opened {0}, \
-         which has not travelled: keep `du` and `find` away from it, or submit with ALLBACK_PROGRAM_DIR set to another place"
+         which has not travelled: keep scanners and walks that skip folders away from it, or submit with ALLBACK_PROGRAM_DIR set to another place"
     )]
     Walked(String),
     /// A task that is said to be shipped refers to no program.

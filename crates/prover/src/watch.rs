@@ -14,7 +14,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
-use std::{fs, io};
+use std::{fs, io, thread};
 
 use parking_lot::Mutex;
 use rustix::fs::inotify::{Event, ReadFlags, WatchFlags};
@@ -22,16 +22,15 @@ use rustix::fs::inotify::{Event, ReadFlags, WatchFlags};
 use crate::Error;
 use crate::outline::IGNORE;
 use crate::program::{File, Kind, Program, is_folder};
+use crate::walks::{self, Walk};
 use crate::watcher::{Listener, Watcher};
 use crate::wire::{WIRES, Wire};
 use crate::writes::{self, Writes};
 
 /// A file or folder that is a placeholder has this in its mode, so that our own code can keep away from it.
 pub(crate) const SIGN: u32 = libc::S_ISVTX;
-/// An empty folder beside a copy's files. No task has a reason to list it, and every walk from outside does.
-const PORCH: &str = "porch";
-/// A use that comes so near a listing of the [`PORCH`] is put down to a walk from outside, as by `du`. That only keeps
-/// tasks from being blamed. It is a use all the same, since one of them may have looked too.
+/// A use that comes so near a listing of a [door](crate::walks::doors) is put down to a walk from outside that was not whole. That only
+/// keeps tasks from being blamed. It is a use all the same, since one of them may have looked too.
 const WALK_TAKES: Duration = Duration::from_secs(5);
 /// A use after so long a pause is no part of the walk before it.
 const WALKS_PAUSE: Duration = Duration::from_millis(500);
@@ -62,7 +61,8 @@ struct Seen {
     last: Mutex<Option<(String, Instant)>>,
     /// What was changed first, in words.
     damage: OnceLock<String>,
-    /// When the copy's porch was last listed.
+    walk: Mutex<Option<Walk>>,
+    /// When a door was last listed, but for the end of a whole walk.
     walked_at: Mutex<Option<Instant>>,
 }
 
@@ -86,10 +86,15 @@ impl Watch {
             Watch { top: top.into(), origin, seen, watcher, watches, links, wire, writes };
         // Other workers' drafts come and go in it.
         watch.add(folder, WatchFlags::MOVE_SELF, |_, _| {})?;
-        fs::create_dir_all(folder.join(PORCH))?;
-        watch.on_listing(&folder.join(PORCH), |seen| {
-            *seen.walked_at.lock() = Some(Instant::now())
-        })?;
+        let all = program.files.values().filter(|it| it.kind == Kind::FolderLeftBehind).count();
+        for (path, is_entrance) in walks::doors(folder)?.iter().zip([true, false]) {
+            let Some(path) = path else { continue };
+            watch.on_listing(path, move |seen, is_new| {
+                if is_new {
+                    seen.note_door(is_entrance, all);
+                }
+            })?;
+        }
         watch.for_changes(program)?;
         watch.for_writes(program, folder)?;
         watch.for_earlier_additions(program);
@@ -111,9 +116,8 @@ impl Watch {
                         }
                     })?
                 }
-                Kind::FolderLeftBehind => {
-                    watch.on_listing(&path, move |seen| seen.note_use(&shown))?
-                }
+                Kind::FolderLeftBehind => watch
+                    .on_listing(&path, move |seen, is_new| seen.note_listing(&shown, is_new))?,
                 _ => {}
             }
         }
@@ -132,6 +136,10 @@ impl Watch {
     /// When this returns, each use and each change that came before the call has been noted.
     fn catch_up(&self) {
         self.watcher.catch_up();
+        while self.seen.has_a_walk_in_doubt() {
+            thread::sleep(Duration::from_millis(1));
+            self.watcher.catch_up();
+        }
         if let Some(path) = self.writes.as_ref().and_then(|it| it.check(|| self.watcher.catch_up()))
         {
             self.seen.note_damage(&self.shown(path));
@@ -217,11 +225,25 @@ impl Watch {
         }
     }
 
-    fn on_listing(&mut self, path: &Path, note: impl Fn(&Seen) + Send + 'static) -> io::Result<()> {
-        self.add(path, WatchFlags::ACCESS, move |seen, event| {
+    /// A listing takes several reads. `note` is told of each, and whether it is the first after an opening.
+    fn on_listing(
+        &mut self,
+        path: &Path,
+        note: impl Fn(&Seen, bool) + Send + 'static,
+    ) -> io::Result<()> {
+        let mut unread = 0_u32;
+        let of = WatchFlags::OPEN | WatchFlags::ACCESS | WatchFlags::CLOSE_NOWRITE;
+        self.add(path, of, move |seen, event| {
             // One with a name is about something in the folder, which may have travelled.
-            if event.file_name().is_none() && event.events().contains(ReadFlags::ACCESS) {
-                note(seen);
+            let events =
+                if event.file_name().is_none() { event.events() } else { ReadFlags::empty() };
+            if events.contains(ReadFlags::OPEN) {
+                unread += 1;
+            } else if events.contains(ReadFlags::CLOSE_NOWRITE) {
+                unread = unread.saturating_sub(1);
+            } else if events.contains(ReadFlags::ACCESS) {
+                (0..unread.max(1)).for_each(|_| note(seen, unread > 0));
+                unread = 0;
             }
         })
     }
@@ -268,6 +290,35 @@ impl Drop for Watch {
 }
 
 impl Seen {
+    /// The copy has `all` placeholders that are folders.
+    fn note_door(&self, is_entrance: bool, all: usize) {
+        let mut walk = self.walk.lock();
+        let ended = std::mem::replace(&mut *walk, is_entrance.then(Walk::begin));
+        let is_whole = !is_entrance && ended.as_ref().is_some_and(|it| it.has_listed(all));
+        *self.walked_at.lock() = (!is_whole).then(Instant::now);
+        if let Some(name) = ended.as_ref().and_then(Walk::doubt).filter(|_| !is_whole) {
+            self.note_use(name);
+        }
+    }
+
+    fn note_listing(&self, name: &str, is_new: bool) {
+        let mut walk = self.walk.lock();
+        if !walk.as_mut().is_some_and(|it| it.takes(name, is_new)) {
+            *walk = None;
+            self.note_use(name);
+        }
+    }
+
+    /// Whether one has listed a placeholder, and may yet prove to be whole.
+    fn has_a_walk_in_doubt(&self) -> bool {
+        let mut walk = self.walk.lock();
+        if let Some(name) = walk.take_if(|it| it.is_stale()).as_ref().and_then(Walk::doubt) {
+            *self.walked_at.lock() = Some(Instant::now());
+            self.note_use(name);
+        }
+        walk.as_ref().is_some_and(|it| it.doubt().is_some())
+    }
+
     fn note_use(&self, name: &str) {
         let mut last = self.last.lock();
         // Of one walk, the user is to hear where it began.
