@@ -47,3 +47,10 @@ A worker that came late to a copy checked only the files that had travelled. So 
 
 Where the folder for programs is a link, `$PWD` has its target. If the next machine has another target, an encoded path led nowhere there.
 A worker could refuse a place that is a link, since it cannot know what the others have. We thought that this would stop every cluster whose machines all have the same link, and every stored job. [It need not](what-became-a-rule.md).
+
+## A second look
+
+A model that had not written this tried provers on two workers with two slots each. SQLite read a shipped database, Python imported a shipped module, and a task that was parked for a write ended right after `retry --program`.
+A database in WAL mode fails its task even with `mode=ro`, and so does a solver's core dump. Both make a file in the folder.
+
+The stand-in for the folder stays. It replaces only a text with the copy's random name, which means nothing once the job has ended.
