@@ -6,7 +6,7 @@ With 6 of 60 machines gone at once, a job stood still for a lost table in 6 runs
 ## Deaths
 
 A fence put the dead worker's tasks in a queue and sent a count to their home, and either stirs the job. A bank copies about a million tasks a second. So with a death every 2 s, no job of more than two million
-tasks a bank had a cut, and each try kept it paused for five minutes.
+tasks a bank had a cut while its workers still held tasks, and each try kept it paused for up to five minutes.
 
 | option | |
 |---|---|
@@ -26,7 +26,8 @@ The fence was not the only way in which a death moved tasks:
 
 A death before a bank is at rest still costs a cut, but nothing has been copied by then. So does a run that had ended before the pause and is committed only once its tables are saved. No death makes more of those.
 
-In `a_job_is_cut_while_a_worker_dies_every_two_seconds`, slow disks make a copy of 1,500 tasks take about 24 s. Each of four seeds has its cut after 12 deaths.
+In `a_job_is_cut_while_a_worker_dies_every_two_seconds`, slow disks make a copy of 1,500 tasks take about 24 s. Each of four seeds has its cut after 12 deaths. The story first allowed 20, and passed without the stranding:
+a paused job gives new workers no tasks, so deaths stop stirring it once all six workers have died. A bank of 200 would need 400 s for that.
 The first 160 seeds of `--suspensions` passed with 5,619 whole cuts, and in half of them workers are killed whenever a job is fixed.
 
 ## What is written
@@ -65,4 +66,15 @@ and a worker knocks meanwhile, to leave a silent place after 30 s as before. Our
 
 ## What it costs
 
-`bench/backups.py 40 1 4 8` in a development build: a search of 44.4 s took 45.0 s with ten backups, or 1.4% more.
+`bench/backups.py` runs `bench search --shuffle --blocking` with tasks of 100 ms, once without backups and once with one after each tenth. These are single pairs in a development build, with two banks
+on four cores that compilers and simulators used too. So they are only a guide: one pair came out quicker with backups. No backup failed, and every answer was right.
+
+| workers | without | with | cost | a backup took |
+|---|---|---|---|---|
+| 4 of 8 slots | 44.4 s | 45.0 s | 1.4% | 0.35 s |
+| the same, beside the next cluster | 64.7; 64.6 s | 69.2; 66.1 s | 7.0; 2.4% | 0.8; 1.0 s |
+| 6 of 4 slots, one killed every 2 s | 68.6; 68.7 s | 71.7; 70.1 s | 4.4; 2.1% | 0.9; 1.1 s |
+| 4 of 8 slots | 186.3 s | 180.9 s | -2.9% | 0.53 s |
+
+The job stands only for the cut, which cost 0.06 to 0.45 s a backup here, and takes a second more for each million tasks that wait at a bank. So the aim of 3% is missed by some jobs of a minute. One of six hours could stand for 65 s each time.
+With `bench/suspend.py 0.4 20 3`, a first copy of 400 MB took 0.58 s, and a second, which only checks, 0.37 s. An optimised build, many machines and a real S3 were not measured.

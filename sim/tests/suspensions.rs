@@ -79,7 +79,8 @@ fn a_job_is_cut_while_a_worker_dies_every_two_seconds() {
         replicas.for_each(|it| world.inject(Fault::SlowDisk(it, ms(30))));
         let mut deaths = 0;
         while world.report().whole_cuts == 0 {
-            assert!(deaths < 20, "seed {seed}: there is no cut");
+            // One copy takes 12. If deaths cost cuts, one would begin only after 6, when no worker has a task left.
+            assert!(deaths < 14, "seed {seed}: there is no cut");
             let worker = world.worker(deaths % 6);
             world.inject([Fault::Kill, Fault::PowerOff, Fault::Drain][(deaths + deaths / 6) % 3](
                 worker,
