@@ -2,9 +2,10 @@
 //!
 //! The rest of its mission goes on asking by the job's first id.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::rc::Rc;
+use std::task::Poll;
 
 use allback_protocol::JobId;
 use allback_protocol::commit::Request;
@@ -33,16 +34,22 @@ impl Identity {
         if let Some(copy) = backup {
             self.status(copy.cut.job).await;
         }
-        let mut round = pin!(round);
+        // A rewind is not dropped half way, since the answer to a put would keep its table.
+        let (mut round, mut outcome, is_over) = (pin!(round), None, Cell::new(false));
         let mut guard = pin!(async {
-            loop {
+            while !is_over.get() {
                 self.sleep(ms(300)).await;
                 self.rewind(root, notes, false).await;
             }
         });
         std::future::poll_fn(|cx| {
-            _ = guard.as_mut().poll(cx);
-            round.as_mut().poll(cx)
+            if !is_over.get()
+                && let Poll::Ready(it) = round.as_mut().poll(cx)
+            {
+                outcome = Some(it);
+                is_over.set(true);
+            }
+            guard.as_mut().poll(cx).map(|()| outcome.take().expect("the round is over"))
         })
         .await
     }
