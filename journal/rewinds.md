@@ -38,7 +38,7 @@ Which jobs had credit at a lost bank is known only after the recount. But before
 To tell those from a task's own failure would need a flag on every path. So every protected job is **stranded** as its home hears of the write-off, before any of that. One that had nothing there goes back needlessly. Jobs that are worth a backup are at all banks.
 
 If the home is the lost bank, nobody would know that the job was to go on, and a plain `wait` would be told that it is lost. So the first bank, which is never written off, keeps a **stand-in**: the job's record and ids.
-It is told after the fact. A cancel that the home accepts while it is cut off is therefore lost with the home. To wait for the first bank would make every cancel depend on it.
+It is told after the fact. A verdict that the home gives while it is cut off is therefore lost with the home. To wait for the first bank would make every cancel depend on it.
 
 ## Whose table is missing
 
@@ -48,4 +48,20 @@ but each job has its own entry, and the sweep counts all tables without a copy.
 **A wrong guess: that the task's thread could tell, whenever it looks whether it is cancelled.** It looks only when something has been cancelled, so no job was ever named.
 
 **Another: that a job always waits for a table that it has lost.** One in a result is read by no task. But a backup needs every table, so one that fails for a table counts as a wait of its job.
-That leaves the time between the last backup and the verdict, in which such a loss is like one just after the verdict.
+That leaves the time since the last backup, in which a job could lose a result's table and be `done`. We thought of it while writing the check, whose jobs emit 60 tables each.
+
+| option | |
+|---|---|
+| Accept it, as like a loss just after the verdict | But the user has paid for backups, and has a proof that cannot be read. |
+| The home asks the tables' homes | It would have to walk the nested tables of all banks, which only a client's store does today. |
+| Keep the job open for a last backup | The home would hold a share, and need to know that it is the only one. |
+| **Hide the verdict until a client has found the tables** | Chosen. The job is **unconfirmed**, which is almost the same as stranded, and the search is the first half of a backup. Without a client the verdict comes after a minute, so that a job which has lost nothing still ends. |
+
+After the verdict nothing protects those tables, and a machine counts as live for a lease after its death. The check's first scenario overlooked that: its journeys lasted 6 s, and six clients hung on tables that were lost
+as their jobs ended. Its journeys now last until the faults are over.
+
+## Figures
+
+One run each, unoptimised, on four busy cores. The job from the top lost 20 of its 60 machines, went back once under `--rewind-after 5s`, and was exact 37 s after the loss.
+In the check's `journeys-rewinds`, four of six jobs went back, 12 to 15 s after the first of three losses, under `--rewind-after 1s`. Most of that is finding out: a lease, 5 s in which a backup waits for the table, and 3 s before `status` names a wait.
+What backups and a rewind cost a job of full size has not been measured.

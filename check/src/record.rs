@@ -303,6 +303,10 @@ pub enum Entry {
         until: Time,
         what: String,
     },
+    /// A protected journey has been deleted. Since then it may have kept tables under ids that no task was shown.
+    Protected {
+        since: Time,
+    },
     /// A journey was deleted, to go on from the backup that began at `since`.
     Rewound {
         journey: u64,
@@ -405,6 +409,22 @@ pub enum Entry {
         bank: u16,
         from: Time,
     },
+    /// A client that reaches no other bank was confirmed a call about one of this bank's jobs, which it had made at `since`.
+    Confirmed {
+        bank: u16,
+        since: Time,
+        call: String,
+    },
+    /// The replicas of a bank that was written off have been let reach the others again.
+    Returned {
+        /// The exit code of each, unless it still runs.
+        exits: Vec<(String, Option<i32>)>,
+    },
+    /// `allback stop` has failed for lack of room.
+    Cramped {
+        /// The replicas that have exited all the same.
+        exited: Vec<String>,
+    },
     /// `allback stop` has returned, and the replicas are about to be started again.
     Stopped {
         returned: Time,
@@ -443,6 +463,8 @@ pub enum Entry {
 pub enum Shape {
     /// A few tasks, over in milliseconds.
     Short,
+    /// The same without any table, for a cluster that loses some.
+    Bare,
     /// Hundreds of tasks.
     Bushy,
     /// Each task sends the next to another worker and sheds a leaf, until credit cannot be split.

@@ -94,7 +94,7 @@ pub struct JobStatus {
     pub parked: Parked,
     /// How often it has gone back to a backup. Each time it gets a new `id`, and its counts are those of the backup.
     pub rewinds: u64,
-    /// Present once a client has begun to back it up. Its `results` can then be read only after its verdict.
+    /// Present once a client has begun to back it up. Its `results` are then 0 until its verdict.
     pub protection: Option<Protection>,
 }
 
@@ -107,6 +107,8 @@ pub struct Protection {
     pub has_backup: bool,
     /// Whether a bank has been written off, so that it runs no task until it has gone back.
     pub is_stranded: bool,
+    /// Whether its tasks have all finished, and its verdict waits for a client to find the tables of its results.
+    pub is_unconfirmed: bool,
     /// Why the last backup or rewind failed, unless one has succeeded since.
     pub trouble: Option<String>,
 }

@@ -2,9 +2,10 @@
 //!
 //! The rest of its mission goes on asking by the job's first id.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::rc::Rc;
+use std::task::Poll;
 
 use allback_protocol::JobId;
 use allback_protocol::commit::Request;
@@ -25,22 +26,30 @@ impl Identity {
         notes: &RefCell<Notes>,
         round: impl Future<Output = T>,
     ) -> T {
+        if !self.shared.rewinds {
+            return round.await;
+        }
         // A client that starts again finds its job by the id that it has written down.
         let backup = notes.borrow().backup.clone();
         if let Some(copy) = backup {
             self.status(copy.cut.job).await;
         }
-        let mut round = pin!(round);
+        // A rewind is not dropped half way, since the answer to a put would keep its table.
+        let (mut round, mut outcome, is_over) = (pin!(round), None, Cell::new(false));
         let mut guard = pin!(async {
-            while self.shared.rewinds {
+            while !is_over.get() {
                 self.sleep(ms(300)).await;
                 self.rewind(root, notes, false).await;
             }
-            std::future::pending::<()>().await
         });
         std::future::poll_fn(|cx| {
-            _ = guard.as_mut().poll(cx);
-            round.as_mut().poll(cx)
+            if !is_over.get()
+                && let Poll::Ready(it) = round.as_mut().poll(cx)
+            {
+                outcome = Some(it);
+                is_over.set(true);
+            }
+            guard.as_mut().poll(cx).map(|()| outcome.take().expect("the round is over"))
         })
         .await
     }
@@ -66,11 +75,17 @@ impl Identity {
         self.rewind(root, notes, !one_in(&mut rng, 3)).await
     }
 
-    /// Takes the job back to its last backup, if it is stranded or else `anyway`.
+    /// Takes the job back to its last backup, if it is stranded or else `anyway`. Or confirms it.
     async fn rewind(&self, root: TaskNo, notes: &RefCell<Notes>, anyway: bool) -> Option<()> {
         let copy = notes.borrow().backup.clone()?;
         let before = self.status(copy.cut.job).await.filter(|it| it.verdict.is_none())?;
-        if anyway || before.protection.as_ref()?.is_stranded {
+        let protection = before.protection.as_ref()?;
+        // No table is missed here, but some are taken to be.
+        let is_missing =
+            protection.is_unconfirmed && before.rewinds < 4 && one_in(&mut self.shared.rng(), 3);
+        if protection.is_unconfirmed && !is_missing && !anyway {
+            self.request_of_home(Request::Resume(Order::Confirm(before.id)), &[]).await;
+        } else if anyway || is_missing || protection.is_stranded {
             self.shared.checker().pausing(before.id);
             self.load(root, &copy, &self.put_anew(&copy).await?, Some(before.id)).await?;
             let after = self.status(copy.cut.job).await?;

@@ -7,20 +7,25 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use allback_place::{Draft, Location, PlaceError, Saved, Storage};
-use allback_protocol::JobId;
+use allback_place::{Location, PlaceError, Saved, Storage};
 use allback_protocol::commit::{Refusal, Request};
+use allback_protocol::message::{Answer, Query};
 use allback_protocol::resumption::Order;
 use allback_protocol::status::{JobStatus, Need};
+use allback_protocol::{JobId, TableId};
+use allback_store::MoveError;
 use allback_worker::Handles;
+use parking_lot::Mutex;
 
 use super::suspend::origin;
 use super::{Client, Job};
-use crate::Error;
+use crate::{Error, StoreError};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// A backup or rewind that has failed is tried again after this, at the latest.
 const RETRY_AFTER: Duration = Duration::from_secs(10);
+/// While another client rewinds the job, the place is read no more often than this.
+const LEAVE_TO_ANOTHER: Duration = Duration::from_secs(2);
 /// A new leader names no wait for some seconds.
 const LONGEST_GAP: Duration = Duration::from_secs(5);
 
@@ -91,15 +96,15 @@ impl Client {
     }
 
     /// Refuses this client's place for backups if it cannot be reached, or has the copy of any job but that of this `name`.
-    /// `resumed` is the origin of a job that is about to get the name.
-    pub(super) fn check_place(&self, name: &str, resumed: Option<Vec<u8>>) -> Result<(), Error> {
+    /// That job is looked up, unless its origin is `known`. A place that is only full may still serve for a rewind.
+    pub(super) fn check_place(&self, name: &str, known: Option<Vec<u8>>) -> Result<(), Error> {
         let Some(backups) = &self.3 else { return Ok(()) };
         let storage = self.0.background.wait(Storage::create(backups.to.clone()))?;
         let saved = match self.0.background.wait(Saved::open(&storage)) {
             Err(PlaceError::Empty(_) | PlaceError::Damaged { .. }) => return Ok(()),
             saved => saved?,
         };
-        let own = match resumed.ok_or(()).or_else(|()| Ok(origin(&self.job(name)?.latest.lock()))) {
+        let own = match known.ok_or(()).or_else(|()| Ok(origin(&self.job(name)?.latest.lock()))) {
             Err(Error::Refused(
                 Refusal::NoSuchJob | Refusal::Lost(_) | Refusal::PerhapsLost(_),
             )) => None,
@@ -127,10 +132,9 @@ impl Job {
             return Ok(());
         }
         self.client.check_may_change()?;
-        self.client.0.background.wait(async {
-            let storage = Storage::create(backups.to.clone()).await?;
-            Draft::begin(&storage, &status.name, &origin(&status)).await?.tidy().await
-        })?;
+        self.client
+            .with_backups(backups.clone())
+            .check_place(&status.name, Some(origin(&status)))?;
         self.order(Order::Protect(self.id))?;
         self.start_keepers(backups.into())
     }
@@ -144,8 +148,10 @@ impl Job {
     fn start_keepers(&self, backups: Arc<Backups>) -> Result<(), Error> {
         let steps: [(&str, Step); 2] =
             [("backups", Keeper::back_up_if_due), ("rewinds", Keeper::rewind_if_due)];
+        let missing = Arc::<Mutex<_>>::default();
         for (name, step) in steps {
-            let keeper = Keeper { job: self.clone(), backups: backups.clone() };
+            let keeper =
+                Keeper { job: self.clone(), backups: backups.clone(), missing: missing.clone() };
             thread::Builder::new().name(name.into()).spawn(move || keeper.repeat(step))?;
         }
         Ok(())
@@ -159,6 +165,8 @@ impl Job {
 struct Keeper {
     job: Job,
     backups: Arc<Backups>,
+    /// A table that the job of this id has, and of which no copy was found. It may be one that no task waits for.
+    missing: Arc<Mutex<Option<(JobId, TableId)>>>,
 }
 
 type Step = fn(&Keeper, &mut Pace, JobStatus);
@@ -192,6 +200,9 @@ impl Keeper {
     }
 
     fn back_up_if_due(&self, pace: &mut Pace, status: JobStatus) {
+        if status.protection.as_ref().is_some_and(|it| it.is_unconfirmed) {
+            return self.confirm(status.id);
+        }
         let era = status.protection.as_ref().map(|it| it.era);
         if pace.rests(era) || status.protection.is_some_and(|it| it.is_stranded) {
             return;
@@ -201,9 +212,10 @@ impl Keeper {
             let latest = job.latest.lock();
             latest.id == status.id && latest.verdict.is_none() && !self.has_left()
         };
+        let on_fault = |fault: &_| self.note_missing(status.id, fault);
         let outcome = match era {
             None => job.order(Order::Protect(job.id)),
-            Some(era) => (job.client.copy_job_while(job.name(), to.clone(), None, &is_wanted))
+            Some(era) => (job.client.copy_job(job.name(), to.clone(), None, &is_wanted, &on_fault))
                 .and_then(|_| job.order(Order::BackedUp(job.id, era))),
         };
         let rest = match outcome {
@@ -221,6 +233,42 @@ impl Keeper {
         pace.rest = Some((Instant::now(), rest, era));
     }
 
+    /// Lets a job have its verdict, if the tables of its results are all there.
+    fn confirm(&self, id: JobId) {
+        let found = self.job.order(Order::Confirming(id)).and_then(|()| self.find_tables(id));
+        if found.is_ok() {
+            _ = self.job.order(Order::Confirm(id));
+        }
+    }
+
+    fn find_tables(&self, id: JobId) -> Result<(), Error> {
+        let (client, mut after) = (&self.job.client, None);
+        loop {
+            let Answer::Tables(page) = client.ask(Query::TablesOf(id, after))? else {
+                return Err(Error::Protocol);
+            };
+            let Some(&last) = page.last() else { return Ok(()) };
+            let store = client.identity()?.store.clone();
+            match client.0.background.wait(store.find_copies(&page)) {
+                // No backup could have these either.
+                Ok(()) | Err(MoveError::HasCleanup(_) | MoveError::TooManyTables) => {
+                    after = Some(last)
+                }
+                Err(fault) => {
+                    self.note_missing(id, &fault);
+                    return Err(fault.into());
+                }
+            }
+            self.job.order(Order::Confirming(id))?;
+        }
+    }
+
+    fn note_missing(&self, id: JobId, fault: &MoveError) {
+        if let MoveError::NoCopy(table) | MoveError::Table(StoreError::Lost(table)) = fault {
+            *self.missing.lock() = Some((id, *table));
+        }
+    }
+
     fn rewind_if_due(&self, pace: &mut Pace, status: JobStatus) {
         let cause = if status.protection.as_ref().is_some_and(|it| it.is_stranded) {
             "a bank was written off"
@@ -233,7 +281,7 @@ impl Keeper {
             return;
         }
         match self.job.client.rewind(&status, self.backups.to.clone()) {
-            Ok(false) => {}
+            Ok(false) => pace.rest = Some((Instant::now(), LEAVE_TO_ANOTHER, None)),
             Ok(true) => {
                 self.warn(format_args!("it has gone back to its last backup, since {cause}"))
             }
@@ -249,6 +297,10 @@ impl Keeper {
 
     /// Whether the job waits for a table without a copy, and has for long enough.
     fn has_starved(&self, pace: &mut Pace, status: &JobStatus) -> bool {
+        // Its home passes over this once the table has a copy again, or has been freed.
+        if let Some((id, table)) = self.missing.lock().filter(|it| it.0 == status.id) {
+            _ = self.job.client.identity().map(|it| it.store.tell_of_wait(table, id));
+        }
         let waits = self.job.client.waits(status.id).unwrap_or_default();
         if !waits
             .iter()

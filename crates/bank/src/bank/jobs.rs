@@ -343,7 +343,7 @@ impl Job {
             tally: self.tally,
             counters: self.counters.iter().map(|(name, value)| (name.into(), value)).collect(),
             bounds: bounds.map(|it| (it.name.clone(), it.score)).collect(),
-            results: self.outputs.len(),
+            results: if self.withholds_results() { 0 } else { self.outputs.len() },
             shared: self.shared,
             parked: Default::default(),
             rewinds: self.rewinds,
@@ -726,7 +726,7 @@ impl Jobs {
         &mut self,
         id: JobId,
     ) -> Result<impl Iterator<Item = Share> + use<>, Refusal> {
-        if self.is_open(id) || self.get(id).is_some_and(Job::is_stranded) {
+        if self.is_open(id) || self.get(id).is_some_and(Job::is_in_suspense) {
             return Err(Refusal::StillRunning);
         }
         let job = self.by_id.remove(&id).inspect(|job| {

@@ -67,7 +67,8 @@ fn a_job_whose_table_is_lost_goes_back_though_its_client_is_killed_and_two_take_
     eventually("there is a backup", || has_backup(&job));
     // These results are of the stretch that will be lost.
     later.open();
-    eventually("they have come", || job.status().unwrap().results == 8);
+    eventually("they have come", || job.status().unwrap().counters.get("tasks") == Some(&15));
+    assert_eq!(job.status().unwrap().results, 0);
     drop((first, spot));
     reader.open();
     let _new = machines(&turn, &up, "new");
@@ -114,6 +115,24 @@ fn a_job_goes_back_to_its_start_with_the_tables_of_its_first_task() {
     let _new = machines(&turn, &up, "new");
     let status = done(&job);
     assert_eq!((status.rewinds, status.counters["bytes"]), (1, 3000));
+}
+
+#[test]
+fn a_job_is_not_done_with_a_result_whose_table_is_lost() {
+    let turn = Turn::take();
+    let up = banks_alone(&turn, 1);
+    let (client, spot) = (up.client(), machines(&turn, &up, "spot"));
+    let gate = Gate::new(&turn, "gate");
+    let task = Do::All(vec![Do::Put { len: 3000 }, Do::Spawn(Do::Wait(gate.clone()).into())]);
+    let backups = Backups::new(turn.path("place"), HOUR).rewind_after(Duration::ZERO);
+    let job = client.with_backups(backups).submit("job", &task).unwrap();
+    eventually("the first task has counted", || job.status().unwrap().tally.finished == 1);
+    drop(spot);
+    gate.open();
+    let _new = machines(&turn, &up, "new");
+    assert_eq!(done(&job).rewinds, 1);
+    let table: allback::TableRef = job.results().next().unwrap().unwrap();
+    assert_eq!(*client.map(&table).unwrap(), pattern(3000));
 }
 
 #[test]
