@@ -48,6 +48,7 @@ impl Bank {
         self.identities.live.values().any(|identity| identity.tasks.sizes().of(job) > 0)
             || self.identities.stranded.workers(job).next().is_some()
             || self.queues.waiting().chain(self.queues.set_aside.pausing()).any(has_some)
+            || self.escrows.has_open_of(job)
             || self.has_deferred_work()
             || self.channels.bytes() > QUICK_BYTES
             || in_transit().any(|(account, ..)| account == job)

@@ -2,7 +2,7 @@
 
 use allback_credit::{Bundle, Ledger};
 use allback_protocol::suspension::records;
-use allback_protocol::{JobId, ScopeId};
+use allback_protocol::{EscrowId, JobId, ScopeId};
 use serde::{Deserialize, Serialize};
 
 use super::child_batch::ChildBatch;
@@ -57,17 +57,17 @@ impl TaskQueue {
         self.levels.stacks().next()?.tasks().example(look)
     }
 
-    /// The tasks `from` there on, as a suspended job keeps them, each with the spot after it. Dead ones are `None`.
+    /// The tasks `from` there on, as a suspended job keeps them, each with the spot after it and its escrow. Dead ones are `None`.
     pub(super) fn records(
         &self,
         from: Option<Spot>,
-    ) -> impl Iterator<Item = (Spot, Option<records::Task>)> {
+    ) -> impl Iterator<Item = (Spot, Option<(Option<EscrowId>, records::Task)>)> {
         let (levels, level, run) = match from {
             None => (Some(&self.levels), None, None),
             Some(Spot::Memory(level, read)) => (Some(&self.levels), Some((level, read)), None),
             Some(Spot::Disk(run, read)) => (None, None, Some((run, read))),
         };
-        let record = |task: &Waiting| task.record(task.job.scope);
+        let record = |task: &Waiting| (task.escrow(), task.record(task.job.scope));
         let in_memory = levels.into_iter().flat_map(move |levels| levels.read_from(level, record));
         let in_memory =
             in_memory.map(|(level, read, task)| (Spot::Memory(level, read), Some(task)));

@@ -90,6 +90,7 @@ fn make_void(bank: &mut Bank, id: EscrowId, Escrow { mut understudy, pen, .. }: 
     if let Some(outer) = understudy.escrow().filter(|&it| bank.fate(it) == Fate::Lost) {
         let reason = members::why_unknown(bank, outer);
         fail_job(bank, &mut understudy, reason);
+        return bank.drop_task(understudy);
     }
     bank.totals.escrows_void += 1;
     understudy.history.get_or_insert_default().is_understudy = true;

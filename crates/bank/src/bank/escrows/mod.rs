@@ -129,6 +129,10 @@ impl Escrows {
         self.open.len()
     }
 
+    pub(super) fn has_open_of(&self, job: JobId) -> bool {
+        self.sizes.of(job) > 0
+    }
+
     pub(super) fn remembered(&self) -> usize {
         let Escrows { open, decided, firm, watchers, changed, sizes, held_bytes, waiters } = self;
         let lists = open.len() + decided.len() + firm.len() + watchers.len() + changed.len();

@@ -3,12 +3,13 @@
 //! Only the credit in the places that were copied is counted. So if a task is anywhere else, less is found than is out.
 
 use allback_credit::{Credit, Recount, Share};
-use allback_protocol::JobId;
+use allback_protocol::{EscrowId, JobId};
 use serde::{Deserialize, Serialize};
 
 use super::Spoiled;
 use super::reading::{held_by, holders};
 use crate::Bank;
+use crate::bank::escrows::{self, Fate};
 use crate::bank::identities::Identity;
 use crate::bank::task_report::TaskReport;
 
@@ -19,6 +20,9 @@ pub(super) struct Witness {
     pub holders: i64,
     /// Commits change the tasks of workers without a stir, so those are compared before and after.
     with_workers: u64,
+    /// If a member of an escrow was found whose fate is not known here.
+    #[serde(default)]
+    doubt: Option<Spoiled>,
 }
 
 pub(super) fn missing() -> Spoiled {
@@ -29,7 +33,7 @@ impl Witness {
     /// Counts all but the shares in the job's graph, which may be millions.
     pub fn of(bank: &Bank, job: JobId) -> Witness {
         let (credit, with_workers) = (bank.ledger.recount(job), hash_held_tasks(bank, job));
-        let mut witness = Witness { credit, holders: 0, with_workers };
+        let mut witness = Witness { credit, holders: 0, with_workers, doubt: None };
         let mut count = |credit: Credit| {
             if credit.0 == job {
                 witness.credit.count_held(credit);
@@ -59,9 +63,24 @@ impl Witness {
         self.credit.count_held(credit);
     }
 
+    /// Whether what is in this escrow belongs in the copy. The understudy of a void one is there instead.
+    pub fn admits(&mut self, bank: &Bank, escrow: Option<EscrowId>) -> bool {
+        let Some(escrow) = escrow else { return true };
+        let fate = bank.fate(escrow);
+        match fate {
+            Fate::Firm | Fate::Void => {}
+            // Its home was at rest, so the news is on its way.
+            Fate::Open => _ = self.doubt.get_or_insert(Spoiled::Stirred),
+            Fate::Lost => self.doubt = Some(Spoiled::Hopeless(escrows::why_unknown(bank, escrow))),
+        }
+        fate == Fate::Firm
+    }
+
     /// Once all is copied: how much more of the job's credit this bank has out than in its part.
     pub fn conclude(self, bank: &Bank, job: JobId) -> Result<Recount, Spoiled> {
-        if self.with_workers != hash_held_tasks(bank, job) {
+        if let Some(why) = self.doubt {
+            Err(why)
+        } else if self.with_workers != hash_held_tasks(bank, job) {
             Err(Spoiled::Stirred)
         } else if self.holders != 0 {
             Err(missing())

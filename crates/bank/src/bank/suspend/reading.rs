@@ -8,7 +8,7 @@ use std::ops::Bound::{self, Excluded, Unbounded};
 use allback_protocol::limits::PAGE_BYTES;
 use allback_protocol::suspension::records::{self, Page};
 use allback_protocol::task::Output;
-use allback_protocol::{JobId, ScopeId, TaskId, WorkerId};
+use allback_protocol::{EscrowId, JobId, ScopeId, TaskId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::credit::Witness;
@@ -56,6 +56,7 @@ pub(super) fn is_readable(bank: &Bank, job: JobId) -> bool {
     bank.parts.get(job).is_none_or(is_in_place)
         && bank.identities.stranded.workers(job).next().is_none()
         && !bank.cancelled.contains(&job)
+        && !bank.escrows.has_open_of(job)
         && !bank.shared.has_unrouted_of(job)
         && !bank.deferred.has_any_of(job)
 }
@@ -150,14 +151,16 @@ impl Cursor {
             }
             Cursor::Scopes(last) => {
                 let rest = bank.parts.get(job)?.scopes.range(after(*last));
-                let rest = rest.map(|(id, it)| (id, scope(id, it, bank.cancelled.contains(&id))));
-                let bytes = |it: &records::Scope| {
+                let rest = rest.map(|(id, it)| {
+                    (id, (it.continuation.escrow(), scope(id, it, bank.cancelled.contains(&id))))
+                });
+                let bytes = |(_, it): &(_, records::Scope)| {
                     task_bytes(&it.continuation)
                         + it.results.iter().map(output_bytes).sum::<usize>()
                 };
                 let scopes = fill(rest, last, bytes, budget)?;
                 witness.holders -= scopes.len() as i64;
-                Page::Scopes(scopes)
+                Page::Scopes(admitted(scopes, bank, witness))
             }
             Cursor::Nodes(last) => {
                 let rest = graph()?.nodes(*last).map(|(node, share)| {
@@ -177,14 +180,16 @@ impl Cursor {
                 Page::Parts(fill(rest, last, |_| RECORD_BYTES, budget)?)
             }
             Cursor::Held(last) => {
-                Page::Tasks(fill(held(bank, job, *last), last, task_bytes, budget)?)
+                let tasks = fill(held(bank, job, *last), last, |it| task_bytes(&it.1), budget)?;
+                Page::Tasks(admitted(tasks, bank, witness))
             }
             Cursor::Queued(next) => {
                 let rest = queued(bank.parts.get(job)?, *next);
-                let tasks = fill(rest, next, |it| it.as_ref().map_or(0, task_bytes), budget)?;
+                let bytes = |it: &Option<(_, _)>| it.as_ref().map_or(0, |it| task_bytes(&it.1));
+                let tasks = fill(rest, next, bytes, budget)?;
                 let tasks = Vec::from_iter(tasks.into_iter().flatten());
                 witness.holders -= tasks.len() as i64;
-                Page::Tasks(tasks)
+                Page::Tasks(admitted(tasks, bank, witness))
             }
         })
     }
@@ -210,16 +215,26 @@ fn fill<C, T>(
     Some(page).filter(|page| !page.is_empty())
 }
 
+/// A record, and the escrow that its task is in.
+type Escrowed<T> = (Option<EscrowId>, T);
+
+/// Leaves out the members of void escrows, and the scopes that they have opened.
+fn admitted<T>(records: Vec<Escrowed<T>>, bank: &Bank, witness: &mut Witness) -> Vec<T> {
+    records.into_iter().filter(|it| witness.admits(bank, it.0)).map(|it| it.1).collect()
+}
+
 /// The tasks that workers hold, whether they run or not.
 fn held(
     bank: &Bank,
     job: JobId,
     last: Option<(WorkerId, TaskId)>,
-) -> impl Iterator<Item = ((WorkerId, TaskId), records::Task)> {
+) -> impl Iterator<Item = ((WorkerId, TaskId), Escrowed<records::Task>)> {
     let workers = holders(bank, job).into_iter();
     workers.filter(move |&it| last.is_none_or(|(last, _)| it >= last)).flat_map(move |worker| {
         let rest = held_by(bank, job, worker).filter(|&(id, _)| Some((worker, id)) > last);
-        let record = move |(id, task): (_, &Task)| ((worker, id), task.record(task.scope()));
+        let record = move |(id, task): (_, &Task)| {
+            ((worker, id), (task.escrow(), task.record(task.scope())))
+        };
         BTreeMap::from_iter(rest).into_iter().map(record)
     })
 }
@@ -228,7 +243,7 @@ fn held(
 fn queued(
     part: &JobPart,
     next: Option<(ReadyQueue, Spot)>,
-) -> impl Iterator<Item = ((ReadyQueue, Spot), Option<records::Task>)> {
+) -> impl Iterator<Item = ((ReadyQueue, Spot), Option<Escrowed<records::Task>>)> {
     let first = next.map_or(ReadyQueue::default(), |(queue, _)| queue);
     part.queues.range(first..).flat_map(move |(&id, tasks)| {
         let from = next.filter(|_| id == first).map(|(_, spot)| spot);
