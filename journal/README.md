@@ -63,6 +63,7 @@ All the decisions follow by subject.
 - [Room](room.md): one account of a bank's bytes, and one order of responses to a full disk.
 - [A frontier on disk](spill.md): sorted runs, and credit that goes home unread.
 - [Holdings](holdings.md): one sum and a count for all that waits, so that a cancellation reads no task.
+- [Escrows in a bank](escrows-in-a-bank.md): three fates, and why even a warning waits in the pen.
 - [The parts of a bank](bank-parts.md), and one budget for deferred work.
 - [Plain names](names.md), with a key to the older words of this journal.
 - [What a commit costs a bank](bank-cpu.md): mostly wake-ups, so commits share entries.

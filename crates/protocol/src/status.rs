@@ -225,6 +225,9 @@ pub struct BankStatus {
     pub tables_short: u64,
     /// Those of them that had none.
     pub tables_lost: u64,
+    /// Runs that have ended, and whose descendants do not count yet because some table is still being saved.
+    #[serde(default)]
+    pub escrows_open: u64,
     /// The names of its first 1,000 pins, in order.
     pub pins: Vec<String>,
     /// How many pins it has.

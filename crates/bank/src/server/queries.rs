@@ -391,6 +391,7 @@ impl Leader {
             tables_live: bank.catalog.len() as u64,
             table_bytes: bank.catalog.bytes(),
             pins: bank.pins.iter().take(PAGE_ITEMS).map(|(name, ..)| name.into()).collect(),
+            escrows_open: bank.escrows.open() as u64,
             pin_count: bank.pins.iter().len() as u64,
             totals: bank.totals,
             longest_stall: self.stalls.longest(),

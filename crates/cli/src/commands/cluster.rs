@@ -121,6 +121,12 @@ fn banks_table(cluster: &ClusterStatus) -> String {
     if let lost @ 1.. = cluster.banks.iter().map(|bank| bank.tables_lost).sum() {
         text += &format!("\nTables without any copy on a live worker: {}.", count(lost));
     }
+    let open = cluster.banks.iter().map(|bank| bank.escrows_open).sum();
+    let void = cluster.banks.iter().map(|bank| bank.totals.escrows_void).sum();
+    if (open, void) != (0, 0) {
+        let [open, void] = [open, void].map(count);
+        text += &format!("\nEscrows: {open} wait for tables to be saved, and {void} were void.");
+    }
     let mut loans = allback::status::TakeBacks::default();
     cluster.banks.iter().for_each(|bank| loans += bank.totals.loans_taken_back);
     if loans != Default::default() {

@@ -107,6 +107,8 @@ pub(in crate::bank) fn close(bank: &mut Bank, id: EscrowId) {
         return bank.broadcast(&Item::Forget(id));
     };
     bank.parts.stir(understudy.job());
+    // A line of escrows is paid a link at a time, so no link may wait for the pace.
+    bank.channels.is_credit_urgent |= understudy.escrow().is_some_and(|it| it.home() != bank.id);
     let reports = pen.into_reports().map(|report| {
         let escrow = understudy.escrow_for(report.share.account(), &mut bank.ledger);
         Deferred::Send(TaskReport { escrow, ..report })
