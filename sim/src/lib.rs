@@ -53,8 +53,8 @@ pub use seeds::{Failure, run_seeds};
 pub use service::{Delays, Service, service};
 pub use shape::Shape;
 pub use storm::{
-    besiege, dwindle, gamble, garble, haggle, interrupt, outage, relapse, simulate, turnover,
-    unaudited,
+    ESCROWS, besiege, dwindle, gamble, garble, haggle, interrupt, outage, relapse, simulate,
+    turnover, unaudited,
 };
 pub use successors::successors;
 pub use weather::{Health, weather};

@@ -143,6 +143,26 @@ report! {
         unreadable_tables,
         /// Saves of unsaved tables that were begun.
         newly_saved,
+        /// Puts of large tables that returned before their saves.
+        early_puts,
+        /// Those whose putters gave the save up.
+        given_up_saves,
+        /// Times that a worker left because a task had kept such a table, which was lost.
+        forsaken_tables,
+        /// Escrows that banks opened.
+        opened_escrows,
+        /// Those that became firm.
+        firm_escrows,
+        /// Those whose credit was all back first.
+        paid_escrows,
+        /// Those that were void, and whose tasks ran again.
+        void_escrows,
+        /// Runs that ended in an escrow inside another.
+        nested_escrows,
+        /// Runs that began in an escrow.
+        member_runs,
+        /// Times that such a run waited for its escrow to be firm.
+        settlings,
         /// Lists of references that were followed without shares.
         followed,
         /// Flushes begun.

@@ -1,7 +1,7 @@
 //! Runs many seeds, on every core.
 
 use std::ops::Range;
-use std::panic::catch_unwind;
+use std::panic::{RefUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 use std::thread;
 
@@ -21,7 +21,7 @@ pub fn run_seeds(
     seeds: Range<u64>,
     threads: usize,
     max_failures: usize,
-    run: fn(u64, bool) -> Report,
+    run: impl Fn(u64, bool) -> Report + Sync + RefUnwindSafe,
 ) -> (Report, Vec<Failure>) {
     let progress = Mutex::new((seeds, Report::default(), Vec::new()));
     let lock = || progress.lock().expect("no run holds the lock");

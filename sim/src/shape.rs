@@ -86,6 +86,8 @@ pub struct Shape {
     pub bank_bandwidth: Option<u32>,
     /// How many bytes of tables each worker can save in a second, if there is a limit.
     pub save_rate: Option<u32>,
+    /// If the put of a large table may return before its save: how long that usually takes at most.
+    pub early_save_time: Option<Duration>,
     /// How much may be unsaved after its put has returned, for each failure domain.
     pub unsaved_bytes: usize,
     /// The longest that a write takes on a healthy disk.
@@ -158,6 +160,7 @@ impl Default for Shape {
             bandwidth: None,
             bank_bandwidth: None,
             save_rate: None,
+            early_save_time: None,
             unsaved_bytes: UNSAVED_BYTES,
             sync_time: ms(1),
             datagram_trouble: None,
@@ -225,6 +228,7 @@ impl Shape {
             bandwidth: None,
             bank_bandwidth: None,
             save_rate: None,
+            early_save_time: None,
             unsaved_bytes: [UNSAVED_BYTES, 64 << 20][(seed >> 40) as usize % 2],
             spill_above: [None, Some(0), Some(0), Some(4000)][(seed >> 8) as usize % 4],
             has_deep_tables: true,

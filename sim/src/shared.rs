@@ -1,6 +1,6 @@
 //! What every process of the simulation can reach.
 
-use std::cell::{RefCell, RefMut};
+use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::rc::{Rc, Weak};
@@ -13,6 +13,7 @@ use allback_protocol::size::Killed;
 use allback_protocol::tables::DiskId;
 use allback_protocol::task::{Kind, StickyKey};
 use fastrand::Rng;
+use rustc_hash::FxHashSet;
 
 use crate::checker::Checker;
 use crate::clock::Clock;
@@ -50,6 +51,13 @@ pub(crate) struct Shared {
     pub forces_checkpoints: bool,
     pub has_crowded_disks: bool,
     pub save_rate: Option<u32>,
+    pub early_save_time: Option<std::time::Duration>,
+    /// When the last of the saves of early puts so far is due to end.
+    pub saves_end_at: Cell<Time>,
+    /// Where a run has last ended in an escrow.
+    pub last_putter: Cell<Option<Machine>>,
+    /// The tables whose references would show that they may be of early puts.
+    pub large_tables: RefCell<FxHashSet<TableId>>,
     pub unsaved_bytes: usize,
     rng: RefCell<Rng>,
     marks: RefCell<Rng>,
@@ -84,6 +92,10 @@ impl Shared {
             forces_checkpoints: shape.forces_checkpoints,
             has_crowded_disks: shape.has_crowded_disks,
             save_rate: shape.save_rate,
+            early_save_time: shape.early_save_time,
+            saves_end_at: Cell::default(),
+            last_putter: Cell::default(),
+            large_tables: RefCell::default(),
             unsaved_bytes: shape.unsaved_bytes,
             marks: Rng::with_seed(!rng.get_seed()).into(),
             rng: rng.into(),

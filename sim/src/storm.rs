@@ -9,6 +9,9 @@ use fastrand::Rng;
 use crate::checker::Trust;
 use crate::{Fault, Machine, Mission, Report, Shape, World, hostile, ms, one_in, pick, workload};
 
+/// In a storm whose seed has this bit, large puts return early and are frequent, and faults are aimed at their putters.
+pub const ESCROWS: u64 = 1 << 63;
+
 /// Runs one seed, and prints what happens if `trace` is set.
 ///
 /// # Panics
@@ -218,6 +221,8 @@ struct Storm {
     barriers: Option<Rng>,
     /// The same for the workers that die while a job is at rest for a cut.
     hunter: Option<Rng>,
+    /// The same for the faults that strike a worker whose run has just ended in an escrow.
+    putters: Option<Rng>,
     /// What is still to be removed, and from when on.
     removals: Vec<(Duration, Removal)>,
     may_have_lost_tables: bool,
@@ -275,10 +280,14 @@ impl Storm {
         let span = ms(if is_long { 70_000 } else { pick(&mut rng, &[1000, 3000, 6000, 12_000]) });
         let mean_gap = ms(pick(&mut rng, &[40, 200, 200, 800])).max(span / 100);
 
+        let mut putters = (seed & ESCROWS != 0).then(|| Rng::with_seed(seed.rotate_left(8)));
+        shape.early_save_time = putters.as_mut().map(|rng| ms(pick(rng, &[5, 60, 400, 400, 1500])));
+
         adjust(&mut shape);
         let mut world = World::new(shape);
         world.shared.trace(format_args!("{:?}", world.shape));
         workload::draw(&mut world, &mut rng, span, is_heavy);
+        putters.iter_mut().for_each(|rng| workload::draw_putters(&mut world, rng, span));
         let hand_overs = seed.is_multiple_of(3).then(|| Rng::with_seed(!seed));
         let may_wipe_worker = world.shape.copies > 1;
         let (ends, removals, may_have_lost_tables) = Default::default();
@@ -292,6 +301,7 @@ impl Storm {
             hand_overs,
             barriers: (seed % 4 == 1).then(|| Rng::with_seed(seed.rotate_left(32))),
             hunter: None,
+            putters,
             may_wipe_worker,
             removals,
             may_have_lost_tables,
@@ -355,6 +365,7 @@ impl Storm {
                 self.world.inject(end);
             }
             self.hunt_until(next);
+            self.strike_putter_before(next);
             self.world.run(next.saturating_sub(self.world.now()));
             self.hand_over();
             self.set_barrier();
@@ -389,6 +400,28 @@ impl Storm {
         if world.is_any_job_fixed() && world.is_running(worker) {
             world.inject(Fault::Kill(worker));
             world.inject(Fault::Start(worker));
+        }
+    }
+
+    /// The fault falls before the bank hears of the escrow, while its members run, or about when its table is saved.
+    fn strike_putter_before(&mut self, end: Duration) {
+        let Some(rng) = &mut self.putters else { return };
+        let world = &mut self.world;
+        world.shared.last_putter.set(None);
+        while world.shared.last_putter.get().is_none() && world.step(end) {}
+        let Some(putter) = world.shared.last_putter.get().filter(|_| one_in(rng, 2)) else {
+            return;
+        };
+        let save = world.shape.early_save_time.unwrap_or_default();
+        world.run(pick(rng, &[ms(5), ms(50), save]).mul_f64(rng.f64()));
+        let (kill, back) = (Fault::Kill(putter), Fault::Start(putter));
+        let others = [Fault::PowerOff(putter), Fault::Pause(putter), Fault::Drain(putter)];
+        let fault = if rng.bool() { kill } else { pick(rng, &others) };
+        let time = ms(pick(rng, &[0, 30, 300, 5000])).mul_f64(rng.f64());
+        if time.is_zero() {
+            [fault, back].into_iter().for_each(|it| world.inject(it));
+        } else {
+            self.hold(fault, time, back);
         }
     }
 

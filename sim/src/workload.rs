@@ -112,6 +112,38 @@ pub(crate) fn draw_relays(world: &mut World, rng: &mut Rng, span: Duration) {
     }
 }
 
+/// Gives `world` jobs of every kind in which many tasks put a large table, and pass it on.
+pub(crate) fn draw_putters(world: &mut World, rng: &mut Rng, span: Duration) {
+    for _ in 0..pick(rng, &[2, 6, 14]) {
+        let style = Style {
+            large_rarity: pick(rng, &[1, 2, 5]),
+            flush_rarity: pick(rng, &[8, NEVER, NEVER]),
+            offers: one_in(rng, 6),
+            ..Style::draw(rng, span)
+        };
+        let tasks = rng.usize(2..40);
+        let mut root = match rng.u8(..10) {
+            0 => style.relay(world, rng),
+            1 => style.limited(world, rng),
+            2 => style.graph(world, rng),
+            _ => style.tree(world, rng, tasks),
+        };
+        if one_in(rng, 12) {
+            let doomed = world.task([Step::Work(style.work), Step::Err(u32::MAX)]);
+            root = world.task([doomed, root].map(|child| style.spawn(rng, child, 0)));
+        }
+        for _ in 0..rng.usize(..4) {
+            let (put, tables) = (Step::UnsavedTable(LARGE_BYTES), rng.usize(1..=2));
+            let place = pick(rng, &[Place::Anywhere, Place::Away(0), Place::Key(1)]);
+            root = world
+                .task([put, Step::Spawn { child: root, place, priority: 0, tables, padding: 0 }]);
+        }
+        let cancels_after = one_in(rng, 7).then(|| ms(rng.u64(..300)));
+        let (at, streams) = (span.mul_f64(rng.f64()), rng.bool());
+        world.submit(Mission { at, cancels_after, streams, ..Mission::new(root) });
+    }
+}
+
 /// How the tasks of one job behave. Each `*_rarity` is "one in so many".
 struct Style {
     /// The longest that a handle is left on a worker.
@@ -121,6 +153,7 @@ struct Style {
     keyed_rarity: u32,
     flush_rarity: u32,
     table_rarity: u32,
+    large_rarity: u32,
     result_rarity: u32,
     error_rarity: u32,
     scope_rarity: u32,
@@ -130,6 +163,8 @@ struct Style {
 }
 
 const NEVER: u32 = u32::MAX;
+/// No hold waits for such a table.
+const LARGE_BYTES: usize = 8 << 20;
 
 impl Style {
     /// Enough of these teach a worker that its tasks are tiny.
@@ -140,6 +175,7 @@ impl Style {
         keyed_rarity: 300,
         flush_rarity: 500,
         table_rarity: 300,
+        large_rarity: NEVER,
         result_rarity: 50,
         error_rarity: 300,
         scope_rarity: 300,
@@ -156,6 +192,7 @@ impl Style {
             keyed_rarity: pick(rng, &[1, 2, 8, NEVER]),
             flush_rarity: pick(rng, &[2, 8, NEVER]),
             table_rarity: pick(rng, &[2, 6, NEVER]),
+            large_rarity: NEVER,
             result_rarity: pick(rng, &[1, 4, NEVER]),
             error_rarity: pick(rng, &[5, 30, NEVER]),
             scope_rarity: pick(rng, &[1, 4, NEVER, NEVER]),
@@ -178,6 +215,7 @@ impl Style {
             // It is alone in its scope, but for a goal, so the cancel leaves no task in doubt.
             let member = world.task([any(rng)].into_iter().chain(cancels).collect::<Vec<_>>());
             let mut steps = vec![work];
+            steps.extend(self.large_put(rng));
             steps.extend(one_in(rng, self.table_rarity).then_some(Step::Put));
             steps.extend(one_in(rng, self.table_rarity).then_some(Step::Map));
             steps.extend((0..rng.usize(1..=3)).map(|_| any(rng)));
@@ -199,6 +237,7 @@ impl Style {
     /// A tree of exactly `tasks` tasks.
     fn tree(&self, world: &mut World, rng: &mut Rng, tasks: usize) -> TaskNo {
         let mut steps = vec![Step::Work(self.work.mul_f64(rng.f64()))];
+        steps.extend(self.large_put(rng));
         if one_in(rng, self.table_rarity) {
             let keep = Step::Keep(if one_in(rng, 30) {
                 self.span
@@ -255,6 +294,7 @@ impl Style {
             let others = [Step::Put, Step::Map, Step::References, Step::Borrow, keep, keep, work];
             steps.extend((0..rng.usize(..3)).map(|_| pick(rng, &others)));
             steps.push(Step::PutWith);
+            steps.extend(self.large_put(rng));
             steps.extend(self.offer(rng));
             if one_in(rng, 6) {
                 let side = self.tree(world, rng, 2);
@@ -286,6 +326,7 @@ impl Style {
                     steps.insert(0, Step::Put);
                 }
                 steps.splice(..0, self.offer(rng));
+                steps.splice(..0, self.large_put(rng));
                 steps.extend([Step::Map, Step::Work(work)]);
                 // Without slack for it, a flush is on the clock, as it is for a moment in a real worker.
                 if time == work && one_in(rng, 4) {
@@ -328,6 +369,11 @@ impl Style {
         steps.extend(rng.bool().then_some(Step::Flush));
         steps.extend(one_in(rng, 4).then_some(Step::Err(1)));
         world.task(steps)
+    }
+
+    fn large_put(&self, rng: &mut Rng) -> Option<Step> {
+        let puts = self.large_rarity != NEVER && one_in(rng, self.large_rarity);
+        puts.then_some(Step::UnsavedTable(LARGE_BYTES))
     }
 
     /// Now and then an offer, and perhaps a wait until it has come back.

@@ -204,7 +204,9 @@ impl World {
 
     /// What has happened so far.
     pub fn report(&self) -> Report {
-        self.shared.checker().report.clone()
+        let mut checker = self.shared.checker();
+        checker.count_escrows();
+        checker.report.clone()
     }
 
     /// How many bytes have come to a machine on its links.
