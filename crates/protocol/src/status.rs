@@ -359,6 +359,12 @@ pub struct Totals {
     /// Runs that ended before their large tables were saved, and whose children went on in an escrow.
     #[serde(default)]
     pub escrows_opened: u64,
+    /// Those of them whose tables were saved while their descendants ran.
+    #[serde(default)]
+    pub escrows_firm: u64,
+    /// Those of them whose descendants all finished first.
+    #[serde(default)]
+    pub escrows_paid: u64,
     /// Those of them that had to run again, with all their descendants.
     #[serde(default)]
     pub escrows_void: u64,

@@ -28,6 +28,8 @@ impl Checker {
     pub fn count_escrows(&mut self) {
         let totals = Vec::from_iter(self.state.ids().map(|id| self.state.bank(id).totals()));
         self.report.opened_escrows = totals.iter().map(|it| it.escrows_opened).sum();
+        self.report.firm_escrows = totals.iter().map(|it| it.escrows_firm).sum();
+        self.report.paid_escrows = totals.iter().map(|it| it.escrows_paid).sum();
         self.report.void_escrows = totals.iter().map(|it| it.escrows_void).sum();
     }
 }

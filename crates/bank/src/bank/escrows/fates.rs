@@ -76,6 +76,7 @@ pub(super) fn decide(bank: &mut Bank, id: EscrowId) -> bool {
 fn make_firm(bank: &mut Bank, id: EscrowId, Escrow { understudy, pen, .. }: Escrow) {
     bank.broadcast(&Item::Firm(id));
     bank.escrows.note_firm(id);
+    bank.totals.escrows_firm += 1;
     bank.deferred.add(pen.into_reports().map(Deferred::Send));
     understudy.discard(&mut bank.ledger);
 }
@@ -109,6 +110,7 @@ pub(in crate::bank) fn close(bank: &mut Bank, id: EscrowId) {
     bank.parts.stir(understudy.job());
     // A line of escrows is paid a link at a time, so no link may wait for the pace.
     bank.channels.is_credit_urgent |= understudy.escrow().is_some_and(|it| it.home() != bank.id);
+    bank.totals.escrows_paid += 1;
     let reports = pen.into_reports().map(|report| {
         let escrow = understudy.escrow_for(report.share.account(), &mut bank.ledger);
         Deferred::Send(TaskReport { escrow, ..report })
