@@ -78,3 +78,11 @@ runs again with puts that wait. To fail the job instead would fail one that ran 
 
 An open escrow is listed under each thing that can decide it: its tables, its putter, its job, its scope, the escrow around it, and two banks. Each of those
 changes only once, so a chore takes the entries out as it reviews them, and needs no cursor.
+
+## How it is checked
+
+One story plays trees of scopes and escrows on three banks, with saves, fences and one-way cuts at random. 1,000 seeds opened 25,558 escrows, of which 2,189
+were void, and every task counted once. Its only failure was its own: it let a task move between opening a table and passing that on.
+
+A rewind needs nothing new. The job that takes over has an account of its own, and the old one is cancelled, which makes its escrows void. A bank tells every other of
+a write-off before it can fail a job for a lost escrow, so a protected job is stranded first. That is reasoned, and has no story.

@@ -152,7 +152,12 @@ impl Story {
     }
 
     pub fn worker(&self, at: usize) -> WorkerId {
-        *self.banks[at].identities.live.keys().next().expect("it has no worker")
+        *self.banks[at]
+            .identities
+            .live
+            .keys()
+            .next()
+            .unwrap_or_else(|| panic!("{:?}", self.banks[at].events.fences))
     }
 
     /// Sets how many tasks a worker wants from its bank's queue.
@@ -339,6 +344,11 @@ impl Story {
 
     pub fn delivery(&self, name: &str, is_right: impl Fn(Delivery) -> bool) -> bool {
         is_right(self.task(name).delivery(self.worker(self.find(name).0), None))
+    }
+
+    /// Whether the task's bank has heard that it is to be dropped.
+    pub fn is_known_void(&self, name: &str) -> bool {
+        self.banks[self.find(name).0].cancelled.covers(&self.task(name).label())
     }
 
     /// The results that a continuation has got, and whether its scope was cancelled.

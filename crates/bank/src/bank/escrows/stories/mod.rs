@@ -2,6 +2,7 @@
 //!
 //! The workers here draw real marks, so a job that is `Done` has also satisfied its second witness.
 
+mod at_random;
 mod cast;
 
 use allback_catalog::Change;
