@@ -214,6 +214,10 @@ impl Stuck {
     fn new(flags: &str) -> Stuck {
         let turn = Turn::take();
         let up = Up::with_test_tasks(&turn, &format!("--banks 1 --workers 3 --slots 32 {flags}"));
+        Stuck::of(up, turn)
+    }
+
+    fn of(up: Up, turn: Turn) -> Stuck {
         let (client, stopped) = (up.client(), up.pids("worker")[0]);
         signal(stopped, libc::SIGSTOP);
         eventually("two disks are left", || total(&client, |it| it.workers.len() as u64) == 2);
@@ -441,4 +445,21 @@ fn a_save_that_finds_the_disks_full_is_given_up_and_the_next_runs_put_waits() {
     drop(filler);
     expect_reads(&job, 1);
     up.expect_no_tables(&client);
+}
+
+#[test]
+fn a_prover_is_answered_before_its_table_is_saved() {
+    let prover = r#"echo allback 2 putter child
+        while read -r _ id kind _; do
+            if [ $kind = putter ]; then
+                echo $id put 5000000 && head -c 5000000 /dev/zero && read -r _ table
+                echo "$id spawn child tables=$table : 0"
+            fi
+            echo $id done
+        done"#;
+    let turn = Turn::take();
+    let program = [ALLBACK, "worker", "--", "sh", "-c", prover];
+    let up = Up::with_program(&turn, "--banks 1 --workers 3 --slots 1", &program);
+    let stuck = Stuck::of(up, turn);
+    assert_eq!(done(&stuck.client.submit_json("job", "putter", "0").unwrap()).tally.finished, 2);
 }
