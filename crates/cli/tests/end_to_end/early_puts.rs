@@ -323,6 +323,8 @@ fn expect_waits(calls: &[Call], lead: fn(Vec<Step>) -> Step, kills_putters: bool
     sleep(A_WHILE);
     let passed = Vec::from_iter(jobs.iter().filter(|it| !it.1.pids().is_empty()).map(|it| it.0));
     assert!(passed.is_empty(), "these have not waited: {passed:?}");
+    // Those that put another table would wait for its save anyway, but must not even open it.
+    assert_eq!(total(&stuck.client, |it| it.tables_live), 0);
     if kills_putters {
         putters.pids().into_iter().for_each(|pid| signal(pid, libc::SIGKILL));
     }
