@@ -87,6 +87,15 @@ pub enum Entry {
         run: RunNumber,
         scope: Members,
     },
+    /// A run has come by a large table, mostly by its own put. Its descendants may run in an escrow.
+    Laden {
+        run: RunNumber,
+    },
+    /// A run is of the continuation of a scope that this other run opened.
+    Continues {
+        run: RunNumber,
+        opener: RunNumber,
+    },
     /// What a run of a continuation was given.
     Gathered {
         run: RunNumber,
@@ -681,7 +690,7 @@ pub enum Event {
 }
 
 /// A bank's status.
-#[derive(Serialize, Deserialize, Clone, Debug)]
+#[derive(Serialize, Deserialize, Clone, Debug, Default)]
 pub struct Bank {
     pub id: u16,
     pub leader: Option<String>,
@@ -691,6 +700,8 @@ pub struct Bank {
     /// Those that are kept from some type of task.
     pub barred_pids: Vec<u32>,
     pub tables_live: u64,
+    /// How many escrows it has opened, and how many of those were void.
+    pub escrows: (u64, u64),
 }
 
 /// A worker that got SIGTERM is gone.

@@ -49,6 +49,7 @@ impl From<BankStatus> for Bank {
             worker_pids: bank.workers.iter().map(|worker| worker.pid).collect(),
             barred_pids: barred.map(|worker| worker.pid).collect(),
             tables_live: bank.tables_live,
+            escrows: (bank.totals.escrows_opened, bank.totals.escrows_void),
         }
     }
 }

@@ -78,6 +78,8 @@ pub struct Job<'a> {
     /// The runs that tried to cancel a scope.
     pub cancels: HashMap<RunNumber, Members>,
     pub gatherings: Vec<Gathering<'a>>,
+    /// Whether any of its runs had a large table.
+    pub is_laden: bool,
 }
 
 /// What one run of a continuation was given.
@@ -100,6 +102,8 @@ pub struct Run<'a> {
     pub straggles: bool,
     /// Whether it went over its time limit, as the load meant it to.
     pub replaced: bool,
+    /// The run that opened the scope which it continues.
+    pub opener: Option<RunNumber>,
 }
 
 impl<'a> History<'a> {
@@ -184,10 +188,10 @@ impl<'a> History<'a> {
         match &line.entry {
             &Entry::Began { run, job, index, ref worker } => {
                 let until = self.processes.get(&line.process).map_or(at, |p| p.last_line);
-                let (end, straggles, replaced) = (None, false, false);
+                let (end, straggles, replaced, opener) = (None, false, false, None);
                 self.runs.insert(
                     run,
-                    Run { job, index, worker, began: at, until, end, straggles, replaced },
+                    Run { job, index, worker, began: at, until, end, straggles, replaced, opener },
                 );
                 self.job(job).runs.push(run);
             }
@@ -201,6 +205,14 @@ impl<'a> History<'a> {
             }
             Entry::Replaces { replaced, .. } => {
                 self.runs.entry(*replaced).and_modify(|run| run.replaced = true);
+            }
+            &Entry::Continues { run, opener } => {
+                self.runs.entry(run).and_modify(|run| run.opener = Some(opener));
+            }
+            Entry::Laden { run } => {
+                if let Some(job) = self.runs.get(run).map(|run| run.job) {
+                    self.job(job).is_laden = true;
+                }
             }
             &Entry::Cancels { run, scope } => {
                 if let Some(job) = self.runs.get(&run).map(|run| run.job) {

@@ -1,5 +1,7 @@
 //! What `docs/loans.md` promises of runs that never count, on workers that are live.
 
+use std::collections::HashMap;
+
 use allback::Verdict;
 
 use super::history::History;
@@ -23,6 +25,13 @@ pub fn judge(history: &History, report: &mut Report) {
             report.late_orphans += u64::from(run.until > done);
         }
     }
+    let mut escrows = HashMap::new();
+    for line in history.lines {
+        if let Entry::Banks { banks } = &line.entry {
+            escrows.extend(banks.iter().map(|bank| (bank.id, bank.escrows)));
+        }
+    }
+    report.escrows = escrows.values().fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
     for line in history.lines {
         let &Entry::Unaware { run, until } = &line.entry else { continue };
         let Some(run) = history.runs.get(&run) else { continue };

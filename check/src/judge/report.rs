@@ -44,6 +44,8 @@ pub struct Report {
     /// Runs that never counted though their workers were live, and those that outlasted a verdict.
     pub orphans: u64,
     pub late_orphans: u64,
+    /// By the banks' word: how many were opened, and how many of those were void.
+    pub escrows: (u64, u64),
     pub goals: u64,
     /// Waits for shared goals that a continuation was told of, and those inside rings.
     pub waits: u64,
@@ -108,6 +110,7 @@ impl Report {
                 worst.what
             );
         }
+        text += &format!("escrows: {}, of which {} were void\n", self.escrows.0, self.escrows.1);
         for (at, what) in &self.wrongly_fenced {
             text += &format!("wrongly fenced at {at}: {what}\n");
         }
@@ -176,6 +179,7 @@ fn totals(reports: &[&Report]) -> String {
          Continuations: {}, of which {} followed a cancel.\n\
          Tables over 64 deep: {}. With their copies counted: {}. Clean-ups given up: {}.\n\
          Orphans on live workers: {}, of which {} outlasted their job's verdict.\n\
+         Escrows: {}, of which {} were void.\n\
          Goals: {}. Waits for shared goals: {}, of which {} were unresolved. Offers: {}.\n\
          Runs that replaced one over its limit: {}. Runs that never returned: {}.\n\
          Jobs of several editions, that crash or that go to disk: {}. Jobs that a write-off failed: {}.\n\
@@ -193,6 +197,8 @@ fn totals(reports: &[&Report]) -> String {
         sum(|report| report.clean_ups_given_up),
         sum(|report| report.orphans),
         sum(|report| report.late_orphans),
+        sum(|report| report.escrows.0),
+        sum(|report| report.escrows.1),
         sum(|report| report.goals),
         sum(|report| report.waits),
         sum(|report| report.unresolved_waits),

@@ -22,7 +22,9 @@ pub fn judge(history: &History, report: &mut Report) {
             };
 
             let runs: HashSet<_> = results.iter().map(|result| result.run).collect();
-            let past = (scope, is_redone(history, run));
+            // A scope in a void escrow may have ended, and is opened anew by another run.
+            let opener = history.runs[&run].opener.filter(|_| job.is_laden);
+            let past = (scope, opener, is_redone(history, run));
             if *first_runs.entry(past).or_insert((cancelled, runs.clone())) != (cancelled, runs) {
                 broken(Promise::P6, "gave two runs of its continuation different results");
             }

@@ -283,6 +283,24 @@ fn runs_of_a_continuation_differ_unless_a_rolled_back_bank_could_not_know() {
 }
 
 #[test]
+fn runs_of_a_continuation_differ_only_if_a_void_escrow_can_have_opened_its_scope_anew() {
+    let again = |opener| {
+        let results = vec![Counted { run: 30, ..FIRST }];
+        Record::sound()
+            .and(249, Entry::Continues { run: 20, opener: 1 })
+            .and(250, gathered(false, &[FIRST]))
+            .and(800, began(30, 0))
+            .and(810, Entry::Ended { run: 30, end: End::Completed, last: false })
+            .and(820, began(40, 1))
+            .and(829, Entry::Continues { run: 40, opener })
+            .and(830, Entry::Gathered { run: 40, scope: SCOPE, cancelled: false, results })
+    };
+    assert_eq!(again(2).broken(), [P6]);
+    assert_eq!(again(1).and(805, Entry::Laden { run: 30 }).broken(), [P6]);
+    assert_eq!(again(2).and(805, Entry::Laden { run: 30 }).broken(), []);
+}
+
+#[test]
 fn a_straggler_hides_no_stall() {
     let began = Entry::Began { run: 30, job: 1, index: 1, worker: "w".into() };
     let record = Record::sound().delayed(200, 5_000).and(120, began);
@@ -886,6 +904,7 @@ impl Record {
             worker_pids: vec![],
             barred_pids: vec![],
             tables_live: 0,
+            escrows: (0, 0),
         };
         Record(vec![
             (0, Entry::Started { node: "n".into(), host: "h".into(), pid: 1 }),
@@ -1037,8 +1056,7 @@ fn announced(verdict: Verdict) -> Entry {
 /// A status that names the sound record's one process.
 fn barred() -> Entry {
     let (worker_pids, barred_pids) = (vec![1], vec![1]);
-    let bank =
-        Bank { id: 0, leader: None, seated: vec![], worker_pids, barred_pids, tables_live: 0 };
+    let bank = Bank { worker_pids, barred_pids, ..Bank::default() };
     Entry::Banks { banks: vec![bank] }
 }
 

@@ -81,6 +81,14 @@ pub enum Mix {
     Stubs,
     /// Tables of up to 24 MiB that are passed on and read elsewhere before they are saved
     Cargo,
+    /// Chains and bushes whose tasks put large tables, with scopes, cancels, flushes and replacements
+    Laden,
+    /// The same with goals, shared results, bounds and time limits
+    LadenSearches,
+    /// Journeys with such tasks, beside such chains
+    LadenJourneys,
+    /// Such chains and bushes for workers that run `record prover`
+    LadenProvers,
     /// Goals that run once, and goals that share their results
     Goals,
     /// Offers to bounds, and tasks that race with their time limits
@@ -254,7 +262,12 @@ const MOST_REFERENCES: usize = 100_000;
 impl Mix {
     /// Whether its workers run `record prover`.
     pub fn has_provers(self) -> bool {
-        matches!(self, Mix::Provers | Mix::BadProvers)
+        matches!(self, Mix::Provers | Mix::BadProvers | Mix::LadenProvers)
+    }
+
+    /// Whether all but its short jobs are [laden](super::laden).
+    pub fn is_laden(self) -> bool {
+        matches!(self, Mix::Laden | Mix::LadenSearches | Mix::LadenJourneys | Mix::LadenProvers)
     }
 
     /// Whether its trials send much to their home from elsewhere, and so must know where that is.
@@ -306,6 +319,18 @@ impl Mix {
             Mix::Library => jobs(&[Library, Library, Short]),
             Mix::Stubs => jobs(&[Freight, Freight, Freight, Lingering, Lingering, Short]),
             Mix::Cargo => jobs(&[Cargo, Cargo, Lingering, Short]),
+            Mix::Laden => {
+                let mut lanes =
+                    jobs(&[Short, Chain, Bushy, Pruned, Layered, Hops, Coins, Fallback]);
+                lanes.push(Work::CancelledJobs(Pruned));
+                lanes
+            }
+            Mix::LadenSearches => jobs(&[Short, Chain, Graph, Proofs, Rings, Bounded, Limited]),
+            Mix::LadenJourneys => {
+                let journeys = vec![Work::Trials("journey", mover::laden_trial); 2];
+                [jobs(&[Short, Chain]), journeys].concat()
+            }
+            Mix::LadenProvers => jobs(&[Short, Chain, Bushy, Pruned, Layered]),
             Mix::Goals => {
                 let mut lanes = jobs(&[Short, Graph, Graph, Proofs, Proofs, Rings, Rings]);
                 lanes.extend([Graph, Proofs].map(Work::CancelledJobs));
@@ -502,7 +527,9 @@ impl Load {
 
     fn submit_as(&self, job: JobNumber, shape: Shape, cancel: bool) -> Option<Chore> {
         let mut rng = Rng::with_seed(job);
+        let is_laden = self.mix.is_laden() && shape != Shape::Short;
         let size = match shape {
+            _ if is_laden && !shape.shares() => rng.u32(8..40),
             Shape::Short | Shape::Bare | Shape::Slow | Shape::Large => rng.u32(1..=8),
             Shape::Bushy | Shape::Bulky | Shape::Doomed => rng.u32(20..200),
             Shape::Waiting | Shape::Pruned => rng.u32(20..200),
@@ -538,6 +565,7 @@ impl Load {
         }
         let since = record::now();
         let (name, branch) = (job_name(job), Branch::root(job, shape, size));
+        let branch = branch.laden_if(is_laden);
         let root = Step::root(branch, held.as_ref().map(|held| held.table().clone()));
         let parking = (shape == Shape::Parked).then(|| self.client.parking_failures());
         let client = parking.as_ref().unwrap_or(&self.client);
@@ -546,7 +574,9 @@ impl Load {
                 let json = serde_json::json!(prover::Step { branch, tables: Vec::new() });
                 client.submit_json(&name, prover::TASK_TYPE, &json.to_string())
             }
-            _ if shape.is_search() => self.client.submit(&name, &Seek::root(job, shape, size)),
+            _ if shape.is_search() => {
+                self.client.submit(&name, &Seek::root(job, shape, size, is_laden))
+            }
             _ => client.submit(&name, &root),
         };
         let Some(handle) = allowed("submit", submit()) else {
@@ -769,7 +799,7 @@ impl Load {
             status: Status { verdict, finished, results, counters },
         });
         self.read_results(job, handle, verify_tables);
-        if self.mix == Mix::Bounds {
+        if matches!(self.mix, Mix::Bounds | Mix::LadenSearches) {
             confirmed(job, || bounds::read(&self.client, job, handle));
         }
     }

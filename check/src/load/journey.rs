@@ -9,6 +9,7 @@ use std::time::Duration;
 use allback::{Client, Context, Error, Job, Place, Task, TaskError};
 use serde::{Deserialize, Serialize};
 
+use super::laden;
 use super::table::{Table, everyday_len};
 use super::tails::release;
 use crate::record::{self, Entry, Footprint, Time};
@@ -21,6 +22,9 @@ const WALKS: u32 = 2 * SCOPES + GOALS;
 const STEPS: u32 = 40;
 /// Each is used again and again, so a copy that lacks the seen keys runs too many tasks.
 const TAGS: u32 = 25;
+/// A laden journey also has so many lines of so many tasks, which hand large tables on.
+const LINES: u32 = 2;
+const HOPS: u32 = 30;
 
 #[derive(Serialize, Deserialize)]
 pub struct Journey {
@@ -33,6 +37,14 @@ pub enum Part {
     Start,
     /// The same, but it then keeps the job open until the faults are over.
     StartAndStay,
+    /// Starts the rest, and the lines.
+    Laden,
+    Hop {
+        left: u32,
+        table: Option<Table>,
+    },
+    /// The continuation of a scope around the rest of a line.
+    Landed(u32),
     Ask(u32),
     Walk {
         walk: u32,
@@ -84,6 +96,18 @@ impl Run {
                 }
                 Ok(())
             }
+            Part::Laden => {
+                let line = self.task(Part::Hop { left: HOPS, table: None });
+                (0..LINES).try_for_each(|_| cx.spawn_at(away(), &line))?;
+                self.play(Part::Start, cx)
+            }
+            Part::Hop { left, table } => self.hop(cx, left, table),
+            Part::Landed(hops) => {
+                let mut got = cx.results::<u32>()?;
+                got.sort();
+                cx.add("whole lines", got.iter().copied().eq(0..hops).into());
+                got.iter().filter(|_| hops < HOPS).try_for_each(|hop| cx.emit(hop))
+            }
             Part::Ask(scope) => cx.scope(&self.task(Part::Gather(scope)), |cx| {
                 cx.wait_for(goal_of(scope).to_le_bytes(), &walk(goal_of(scope)))?;
                 cx.spawn_at(away(), &walk(scope))
@@ -101,6 +125,32 @@ impl Run {
                 cx.add("unique", 1);
                 Ok(())
             }
+        }
+    }
+
+    /// Every tenth opens a scope. Some read their table, and some take a checkpoint with it.
+    fn hop(&mut self, cx: &mut Context, left: u32, table: Option<Table>) -> Result<(), Error> {
+        let rng = &mut fastrand::Rng::new();
+        sleep(Duration::from_millis(rng.u64(..120)));
+        match (rng.u8(..16), &table) {
+            (0, Some(table)) => read(cx, table)?,
+            (1, _) => cx.checkpoint(&self.task(Part::Hop { left, table: table.clone() }))?,
+            _ => {}
+        }
+        cx.add("hops", 1);
+        if left < HOPS {
+            cx.emit(&left)?;
+        }
+        let Some(rest) = left.checked_sub(1) else { return Ok(()) };
+        let table = match rng.bool() {
+            true => Some(Table::put(laden::len(rng), |bytes, _| cx.put(bytes))?),
+            false => table,
+        };
+        table.iter().for_each(|table| laden::note(record::unique_number(), table.seed));
+        let next = self.task(Part::Hop { left: rest, table });
+        match left % 10 {
+            0 => cx.scope(&self.task(Part::Landed(left)), |cx| cx.spawn_at(away(), &next)),
+            _ => cx.spawn_at(away(), &next),
         }
     }
 
@@ -148,7 +198,12 @@ impl Run {
 }
 
 /// Reads a job that is done, and says what is wrong with its answer.
-pub fn audit(client: &Client, job: &Job, journey: u64) -> Result<Option<String>, Error> {
+pub fn audit(
+    client: &Client,
+    job: &Job,
+    journey: u64,
+    is_laden: bool,
+) -> Result<Option<String>, Error> {
     let status = job.status()?;
     let steps: Vec<Step> = job.results().collect::<Result<_, _>>()?;
     let best = job.best::<Step>("walk")?.map(|best| best.result);
@@ -160,9 +215,12 @@ pub fn audit(client: &Client, job: &Job, journey: u64) -> Result<Option<String>,
 
     let reads = WALKS * STEPS / 10;
     let counts = [("steps", WALKS * STEPS), ("reads", reads), ("unique", TAGS)];
-    let counts = counts.into_iter().chain([("whole scopes", SCOPES)]);
+    let (hops, landings) = (LINES * (HOPS + 1), LINES * HOPS / 10);
+    let lines = [("hops", hops), ("whole lines", landings)].into_iter().filter(|_| is_laden);
+    let counts = counts.into_iter().chain([("whole scopes", SCOPES)]).chain(lines);
     let counts = BTreeMap::from_iter(counts.map(|(name, n)| (name.to_string(), u64::from(n))));
-    let tasks = u64::from(1 + 2 * SCOPES + WALKS + reads + TAGS);
+    let tasks =
+        u64::from(1 + 2 * SCOPES + WALKS + reads + TAGS + u32::from(is_laden) * (hops + landings));
     let right = (counts, tasks, Some(WALKS - 1), true);
     let best = best.map(|step| step.0.walk);
     let got = (status.counters, status.tally.finished, best, are_all(&steps, 0..WALKS));

@@ -19,8 +19,18 @@ const MOST_COPIES: u32 = 5;
 
 /// Runs a journey with several such moves, and deletes it. Says what was wrong with its end.
 pub fn trial(client: &Client, name: &str, journey: u64) -> Result<Option<String>, Error> {
+    travel(client, name, journey, Part::Start)
+}
+
+/// The same, with lines of tasks that run in escrows.
+pub fn laden_trial(client: &Client, name: &str, journey: u64) -> Result<Option<String>, Error> {
+    travel(client, name, journey, Part::Laden)
+}
+
+fn travel(client: &Client, name: &str, journey: u64, part: Part) -> Result<Option<String>, Error> {
+    let is_laden = matches!(part, Part::Laden);
     let mut mover = Mover { journey, place: format!("/run/places/{name}"), mishaps: 0 };
-    let first = Journey { number: journey, part: Part::Start };
+    let first = Journey { number: journey, part };
     let mut job = persist(|| client.submit(name, &first))?;
     let (began, mut copies) = (Instant::now(), 0);
     let wrong = loop {
@@ -28,7 +38,7 @@ pub fn trial(client: &Client, name: &str, journey: u64) -> Result<Option<String>
         let moved = match persist(|| job.wait_timeout(rest))?.verdict {
             Some(Verdict::Done) => {
                 record::write(Entry::Arrived { journey });
-                break persist(|| audit(client, &job, journey))?;
+                break persist(|| audit(client, &job, journey, is_laden))?;
             }
             // Only then is every file in the place sure to be a part of the copy.
             Some(Verdict::Suspended { .. }) if (copies, mover.mishaps) == (1, 0) => {

@@ -13,6 +13,7 @@ use rustix::process::{Signal, getpid, kill_process};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use super::laden;
 use super::table::{contents, everyday_len, new_seed};
 use super::tree::{Branch, Duty, Spawn};
 use crate::record::{self, Counted, End, Entry, RunNumber};
@@ -148,6 +149,7 @@ impl Run {
                 results.push(outcome.counted);
             }
             let cancelled = ending == "cancelled";
+            branch.note_opener(run);
             record::write(Entry::Gathered { run, scope, cancelled, results });
         }
         if let Some(scope) = branch.cancels(&mut self.rng) {
@@ -158,8 +160,10 @@ impl Run {
     }
 
     fn use_tables(&mut self) -> Result<()> {
-        if self.rng.u8(..20) == 0 {
-            let seed = new_seed(everyday_len(&mut self.rng));
+        let (one_in, len): (_, fn(&mut Rng) -> usize) =
+            if self.branch.is_laden { (3, laden::len) } else { (20, everyday_len) };
+        if self.rng.u8(..one_in) == 0 {
+            let seed = new_seed(len(&mut self.rng));
             let bytes = contents(seed);
             say(format!("put {}", bytes.len()))?;
             stdout().write_all(&bytes).and_then(|()| stdout().flush())?;
@@ -167,6 +171,7 @@ impl Run {
             let number = number.parse()?;
             let id = verify(number, seed)?;
             record::write(Entry::Holds { run: Some(self.number), table: id.clone() });
+            laden::note(self.number, seed);
             self.tables.push((number, Table { id, seed }));
         }
         if self.branch.is_last() || self.rng.u8(..8) == 0 {

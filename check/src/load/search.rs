@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::table::Table;
 use super::task::Outcome;
-use super::{bounds, is_expected, lemmas, loans};
+use super::{bounds, is_expected, laden, lemmas, loans};
 use crate::record::{self, Counted, End, Entry, JobNumber, RunNumber, SECOND, Shape, Time};
 
 /// One task of a search.
@@ -21,6 +21,8 @@ pub struct Seek {
     pub job: JobNumber,
     pub shape: Shape,
     pub size: u32,
+    /// Whether its tasks [put large tables](super::laden).
+    is_laden: bool,
     pub index: u32,
     pub part: Part,
     parent: Option<RunNumber>,
@@ -41,8 +43,8 @@ pub enum Part {
 }
 
 impl Seek {
-    pub fn root(job: JobNumber, shape: Shape, size: u32) -> Seek {
-        Seek { job, shape, size, index: 0, part: Part::Plain, parent: None, table: None }
+    pub fn root(job: JobNumber, shape: Shape, size: u32, is_laden: bool) -> Seek {
+        Seek { job, shape, size, is_laden, index: 0, part: Part::Plain, parent: None, table: None }
     }
 
     /// The same task, if the run that spawns it is not among the job's results.
@@ -56,12 +58,12 @@ impl Task for Seek {
 
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         let mut run = Run::begin(self, cx);
-        let outcome = match run.task.shape {
+        let outcome = run.take_on_tables(cx).and_then(|()| match run.task.shape {
             Shape::Graph => run.visit(cx),
             Shape::Bounded => bounds::run(&mut run, cx),
             Shape::Limited | Shape::Hung => run.race(cx),
             _ => lemmas::run(&mut run, cx),
-        };
+        });
         // It errs late, which shows whether its goals and waits are dropped.
         let errs = outcome.is_ok() && fastrand::u32(..200) == 0;
         run.end = match &outcome {
@@ -113,10 +115,23 @@ impl Run {
         self.held.push(table.clone());
     }
 
-    /// Puts a small table, one time in so many.
+    fn take_on_tables(&mut self, cx: &mut Context) -> Result<(), Error> {
+        if self.task.is_laden
+            && let Some(table) = laden::next(cx, self.task.table.as_ref(), &mut self.rng)?
+        {
+            self.hold(&table);
+            laden::note(self.number, table.seed);
+            self.task.table = Some(table);
+        }
+        Ok(())
+    }
+
+    /// Gives a table, one time in so many: a small new one, or in a laden job the one that it has.
     pub fn put(&mut self, cx: &mut Context, one_in: u8) -> Result<Option<Table>, Error> {
         if self.rng.u8(..one_in) > 0 {
             return Ok(None);
+        } else if self.task.is_laden {
+            return Ok(self.task.table.clone());
         }
         let len = loans::small_len(&mut self.rng);
         let table = Table::put(len, |bytes, _| cx.put(bytes))?;

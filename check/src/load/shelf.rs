@@ -40,6 +40,10 @@ impl Shelf {
         }
     }
 
+    pub fn newest(&self) -> Option<Table> {
+        self.0.lock().back().map(|item| item.held.table().clone())
+    }
+
     pub fn oldest(&self) -> Option<Table> {
         self.0.lock().front().map(|item| item.held.table().clone())
     }

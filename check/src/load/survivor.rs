@@ -37,7 +37,7 @@ pub fn trial(client: &Client, name: &str, journey: u64) -> Result<Option<String>
         match status.verdict {
             Some(Verdict::Done) => {
                 record::write(Entry::Arrived { journey });
-                let wrong = persist(|| audit(client, &job, journey))?;
+                let wrong = persist(|| audit(client, &job, journey, false))?;
                 break wrong.or(plain.expect(status.results)?);
             }
             None if began.elapsed() < PATIENCE => {}

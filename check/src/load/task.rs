@@ -11,7 +11,7 @@ use super::object::CleanUp;
 use super::shelf::{SHELF_LIFE, Shelf};
 use super::table::{Table, everyday_len};
 use super::tree::{Branch, Duty, Spawn};
-use super::{LARGE_TABLE_BYTES, crash, is_expected, library, lines, loans, timed, tower};
+use super::{LARGE_TABLE_BYTES, crash, is_expected, laden, library, lines, loans, timed, tower};
 use crate::record::{self, Counted, End, Entry, RunNumber, Shape};
 use crate::trouble::Trouble;
 
@@ -134,7 +134,10 @@ impl Run {
     }
 
     fn first_half(&mut self, cx: &mut Context) -> Result<(), Error> {
-        if self.step.branch.shape == Shape::Tower {
+        if self.step.branch.is_laden {
+            let new = laden::next(cx, self.step.tables.last(), &mut Rng::with_seed(self.number))?;
+            new.into_iter().for_each(|table| self.hold(table));
+        } else if self.step.branch.shape == Shape::Tower {
             self.raise_tower(cx)?;
         } else if self.step.branch.shape.is_line() {
             self.wrap_table(cx)?;
@@ -315,6 +318,7 @@ impl Run {
             let outcomes = cx.results::<Outcome>()?;
             let results = outcomes.iter().map(|outcome| outcome.counted).collect();
             let cancelled = cx.scope_was_cancelled();
+            branch.note_opener(run);
             record::write(Entry::Gathered { run, scope, cancelled, results });
             for outcome in outcomes {
                 cx.emit(&outcome)?;
@@ -453,6 +457,7 @@ impl Run {
     /// Keeps a table until the run has ended.
     fn hold(&mut self, table: Table) {
         record::write(Entry::Holds { run: Some(self.number), table: table.id() });
+        laden::note(self.number, table.seed);
         self.step.tables.push(table);
     }
 }

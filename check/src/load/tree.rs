@@ -7,7 +7,7 @@ use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::{WIDEST, lines};
-use crate::record::{Counted, JobNumber, Members, RunNumber, Shape};
+use crate::record::{self, Counted, Entry, JobNumber, Members, RunNumber, Shape};
 
 /// Task `index` of a job. Its subtree is the tasks `index..index + span`.
 #[derive(Serialize, Deserialize, Clone, Copy)]
@@ -15,6 +15,8 @@ pub struct Branch {
     pub job: JobNumber,
     pub shape: Shape,
     pub size: u32,
+    /// Whether its tasks [put large tables](super::laden).
+    pub is_laden: bool,
     pub index: u32,
     span: u32,
     pub parent: Option<RunNumber>,
@@ -39,7 +41,22 @@ pub enum Duty {
 impl Branch {
     pub fn root(job: JobNumber, shape: Shape, size: u32) -> Branch {
         let (parent, scope, gathers, duty) = (None, None, None, Duty::Work);
-        Branch { job, shape, size, index: 0, span: size, parent, scope, gathers, duty }
+        Branch {
+            job,
+            shape,
+            size,
+            is_laden: false,
+            index: 0,
+            span: size,
+            parent,
+            scope,
+            gathers,
+            duty,
+        }
+    }
+
+    pub fn laden_if(self, is_laden: bool) -> Branch {
+        Branch { is_laden, ..self }
     }
 
     /// Every run of a task draws the same numbers, so it has the same children.
@@ -182,6 +199,11 @@ impl Branch {
             Shape::Wide if self.index.is_multiple_of(3) => self.rng().fork().u32(2..=WIDEST),
             _ => 1,
         }
+    }
+
+    /// Notes which run opened the scope that `run` continues.
+    pub fn note_opener(&self, run: RunNumber) {
+        self.parent.into_iter().for_each(|opener| record::write(Entry::Continues { run, opener }));
     }
 
     pub fn counted(&self, run: RunNumber) -> Counted {

@@ -108,6 +108,8 @@ struct Seen {
     lingering: HashMap<JobNumber, (u32, Option<usize>)>,
     /// When such a last task last began, and on which other node the first had run.
     last_owner: (Time, String),
+    /// When and where a run last came by a large table.
+    last_putter: (Time, String),
     finished: HashSet<usize>,
     /// The pinned tables, and their lengths.
     pins: HashMap<String, u32>,
@@ -186,6 +188,23 @@ impl Cluster {
         let now = record::now();
         self.poll(3 * SECOND, Duration::from_micros(200), |c| c.seen.last_owner.0 > now)?;
         Ok(self.nodes.iter().position(|node| node.name == self.seen.last_owner.1))
+    }
+
+    /// Waits until a run has put a large table and has had some time to end, and names its worker.
+    pub fn aim_at_putter(&mut self) -> Result<Option<usize>> {
+        self.follow()?;
+        let now = record::now();
+        self.poll(3 * SECOND, Duration::from_micros(200), |c| c.seen.last_putter.0 > now)?;
+        let worker = self.seen.last_putter.1.trim_end_matches(PROVER);
+        let putter = self.nodes.iter().position(|node| node.name == worker);
+        std::thread::sleep(Duration::from_millis(self.rng.u64(..120)));
+        Ok(putter)
+    }
+
+    /// How many escrows the banks have opened, and how many of those were void.
+    pub fn escrows(&self) -> (u64, u64) {
+        let banks = self.seen.answers.values();
+        banks.fold((0, 0), |sum, it| (sum.0 + it.escrows.0, sum.1 + it.escrows.1))
     }
 
     /// Injects nothing until the jobs that a fault may have hit have their verdicts, so that the
@@ -586,7 +605,12 @@ impl Cluster {
             && matches!(
                 self.layout.load,
                 Load::Rust(
-                    Mix::Journeys | Mix::Nomads | Mix::Survivors | Mix::Service | Mix::Giants
+                    Mix::Journeys
+                        | Mix::Nomads
+                        | Mix::Survivors
+                        | Mix::Service
+                        | Mix::Giants
+                        | Mix::LadenJourneys
                 )
             )
         {
@@ -682,6 +706,7 @@ impl Seen {
                 }
                 self.nodes.insert(process, node);
             }
+            Entry::Laden { .. } => self.last_putter = (at, self.nodes[&process].clone()),
             Entry::Tried { .. } => self.trials += 1,
             Entry::Confirmed { .. } => self.has_castaway = true,
             Entry::Banks { banks } => {

@@ -171,6 +171,10 @@ pub enum Fault {
     PileUp(Ms, u64),
     /// A bank has no leader for so long. A worker dies meanwhile, and its last frames come after the heal.
     LastWords(Ms),
+    /// Nothing. The banks must have opened escrows by now, and have found at least so many void.
+    Escrows {
+        void: u64,
+    },
     /// Nothing.
     Calm(Ms),
     /// Nothing happens until the clients' long job has ended.
@@ -186,6 +190,8 @@ pub enum Who {
     Worker,
     /// The worker that has just lent a task which may linger, by way of others perhaps.
     Owner,
+    /// A worker that has just put a large table.
+    Putter,
     /// The bank's workers `from..to`. Lost disks are aimed so, to keep within what P7 allows.
     Workers(usize, usize),
     /// A worker whose disk has the largest pinned table.
@@ -434,6 +440,11 @@ impl Strike<'_> {
                 self.hit(Who::BankNumber(0), |c, them| pile_up(c, them, ms, most_mb))
             }
             Fault::LastWords(ms) => self.last_words(ms),
+            Fault::Escrows { void } => {
+                let got = self.cluster.escrows();
+                expect(got.0 > 0 && got.1 >= void, &format!("too few escrows and voids: {got:?}"));
+                Ok(())
+            }
             Fault::Calm(ms) => self.cluster.sleep(time(ms)),
             Fault::CalmUntilTables(tables, ms) => {
                 let deadline = record::now() + time(ms);
@@ -814,6 +825,7 @@ impl Strike<'_> {
         Ok(match who {
             Who::Worker => vec![self.aimed.unwrap_or(workers[0])],
             Who::Owner => vec![c.aim_at_owner()?.unwrap_or(workers[0])],
+            Who::Putter => vec![c.aim_at_putter()?.unwrap_or(workers[0])],
             Who::Workers(from, to) => workers[from..to].to_vec(),
             Who::Keeper => vec![c.keeper(&[])?],
             Who::AllWorkers => c.all(Role::Worker),

@@ -43,6 +43,7 @@ pub const QUICK: &[Scenario] = &[
         FullDisk(Machines(0), 2_000), StaleMajority,
     ]),
     scenario("quick-loans", LOANS, 1, &[Datagrams(LOSSY, &Crash(Owner)), Split(Worker, AllBanks, 4_000)]),
+    scenario("quick-escrows", LADEN, 1, &[SLOW_SAVES, Again(6, &Crash(Putter)), Pause(Putter, 3_000), Crash(Leader), SOME_VOID]),
     scenario("quick-nesting", NESTING, 1, &[RestartApart(2_000), LateSeat(2_000)]),
     scenario("quick-stop-and-notice", mix(Mix::Hoard), 1, &[Stop, Turnover(3), StopAndKill(Leader), StopWithout(Follower)]),
     scenario("quick-bad-tasks", mix(Mix::BadTasks), 1, &[ServiceDown(300), Crash(Leader), Sick(Worker, 6_000), Crash(Worker)]),
@@ -212,6 +213,43 @@ pub const FULL: &[Scenario] = &[
         Crash(Worker), Kill(Owner), Pause(Worker, 4_000), Vanish(Worker), Split(Workers(0, 1), OtherWorkers, 3_000),
         Split(Worker, AllBanks, 4_000), Datagrams(LOSSY, &Crash(Worker)), Disk(Worker, Empty), PowerLoss(AllWorkers),
         Drain(Worker), FullDisk(Worker, 3_000), HungDisk(Worker, 3_000),
+    ]),
+    scenario("escrows-calm", LADEN, 1, &[SLOW_SAVES, Calm(15_000), Escrows { void: 0 }]),
+    scenario("escrows-kills", LADEN, 2, PUTTERS),
+    scenario("escrows-searches", mix(Mix::LadenSearches), 2, PUTTERS),
+    scenario("escrows-provers", Layout { load: Load::Rust(Mix::LadenProvers), ..PROVERS }, 1, PUTTERS),
+    scenario("escrows-cuts", LADEN, 1, &[
+        SLOW_SAVES, Pause(Putter, 1_500), Pause(Putter, 4_000), Cut(Putter, 4_000), Split(Putter, AllBanks, 4_000),
+        Split(Putter, AllWorkers, 8_000), Deaf(Putter, 4_000), Mute(Putter, 4_000), Split(Bank, OtherBanks, 4_000),
+        Vanish(Putter), Datagrams(LOSSY, &Crash(Putter)), SOME_VOID,
+    ]),
+    scenario("escrows-leaders", LADEN, 2, &[
+        SLOW_SAVES, Again(3, &Crash(Leader)), Kill(Machines(0)), Disk(Leader, Empty), Crash(BankAndWorkers),
+        Pause(Bank, 4_000), Again(2, &Crash(Putter)), SOME_VOID,
+    ]),
+    scenario("escrows-power", LADEN, 2, &[
+        SLOW_SAVES, PowerLoss(Putter), PowerLoss(AllWorkers), PowerLoss(BankAndWorkers), PowerLoss(Everything),
+        Disk(Putter, Empty), SOME_VOID,
+    ]),
+    scenario("escrows-notice", LADEN, 1, &[
+        SLOW_SAVES, Again(4, &Drain(Putter)), Notice(Putter, 10_000), Notice(Third, 10_000), Turnover(2), Escrows { void: 0 },
+    ]),
+    scenario("escrows-full-disks", LADEN, 1, &[
+        SLOW_SAVES, FullDisk(Putter, 3_000), FullDisk(AllWorkers, 8_000), FailingDisk(Putter, 3_000),
+        HungDisk(AllWorkers, 5_000), FullDisk(BankAndWorkers, 4_000), SOME_VOID,
+    ]),
+    scenario("escrows-journeys", mix(Mix::LadenJourneys), 2, &[
+        SLOW_SAVES, Calm(5_000), Again(6, &Crash(Putter)), Crash(Leader), Pause(Putter, 4_000), Drain(Putter), Calm(3_000),
+        SOME_VOID,
+    ]),
+    scenario("escrows-stop", LADEN, 1, &[
+        SLOW_SAVES, Stop, StopAndKill(Leader), Stop, StopWithout(Follower), Stop, Restore, Again(4, &Crash(Putter)), SOME_VOID,
+    ]),
+    scenario("escrows-retire", Layout { banks: 4, workers: 2, ..LADEN }, 1, &[
+        SLOW_SAVES, Calm(2_000), Retire(&Again(3, &Crash(Putter))), Retire(&Crash(Leader)), Retire(&Crash(AllWorkers)), SOME_VOID,
+    ]),
+    scenario("escrows-write-off", Layout { banks: 3, workers: 3, ..LADEN }, 1, &[
+        SLOW_SAVES, Calm(2_000), WriteOff(2_000), Calm(3_000), Again(4, &Crash(Putter)), SOME_VOID,
     ]),
     scenario("loans-processes", LOANS, 1, &[
         Crash(Owner), Pause(Worker, 1_500), Kill(Owner), Pause(Owner, 4_000), Crash(Machines(0)), Drain(Owner),
@@ -420,6 +458,14 @@ const NETWORK: &[Fault] = &[
     Vanish(Machines(0)), Flap(BankAndWorkers, 5_000), Lossy(10, 4_000), Storm(10_000),
 ];
 
+/// A save then takes about a third of a second, and longer beside others.
+const SLOW_SAVES: Fault = NarrowWorkers(100);
+const SOME_VOID: Fault = Escrows { void: 1 };
+#[rustfmt::skip]
+const PUTTERS: &[Fault] = &[
+    SLOW_SAVES, Again(8, &Crash(Putter)), Kill(Putter), Again(8, &Crash(Putter)), Crash(AllWorkers), SOME_VOID,
+];
+
 /// No client is harmed, or its jobs of `run` would rightly fail. Bills and keys are judged in the calms.
 #[rustfmt::skip]
 const SERVICE_PROCESSES: &[Fault] = &[
@@ -504,6 +550,7 @@ const OUTAGE: Layout = Layout { one_home: true, load: Load::Rust(Mix::Outage), .
 /// The same with the default homes. The lanes that do not shun the stopped bank wait for it.
 const HOMES_OUTAGE: Layout = Layout { one_home: false, shunned: Some(2), ..OUTAGE };
 const LOANS: Layout = mix(Mix::Loans);
+const LADEN: Layout = mix(Mix::Laden);
 const LINES: Layout = Layout { workers: 2, ..mix(Mix::Lines) };
 const GOALS: Layout = mix(Mix::Goals);
 const BOUNDS: Layout = mix(Mix::Bounds);
