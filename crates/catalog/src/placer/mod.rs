@@ -365,8 +365,8 @@ impl Placer {
         catalog.leaving.iter().for_each(|&worker| self.disk_list.note_leaving(worker));
         self.growth.watch(&self.disk_list, now);
         self.disk_list.forgive(now);
-        self.unsaved.tick(now);
         self.missed.forget_old(now);
+        self.unsaved.tick(now);
         self.shortage.forget_old(now);
         if let Some((census, _)) = self.next_census.take_if(|it| now >= it.1) {
             self.census = Some(census);
