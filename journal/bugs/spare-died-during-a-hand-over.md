@@ -24,7 +24,8 @@ To take such a change back inside joint consensus would need a new proof. To rel
 
 **That memory was first the process's own,** so a leader that had started from a later snapshot took the leaver for a spare, and released it. Now each change of configuration lists the hand-overs that are still open, and so every snapshot has them.
 A leader that merely knew that it might have missed one would have had to hold up every spare, and could not have given the seat back.
+The list first went by ids. A leaver that lost its power meanwhile came back under another, and at its next notice was released with the bank on two disks. So it goes by addresses.
 
 **Cost.** A round trip more for a change of most seats. A spare that is silent for a second during one has to begin it again.
 
-**Tests.** `the_only_seat_stays_if_its_spare_fails_…` and the four after it in `crates/consensus/tests/notice.rs`, and `models/tests/take_back.rs`.
+**Tests.** `the_only_seat_stays_if_its_spare_fails_…` and the five after it in `crates/consensus/tests/notice.rs`, and `models/tests/take_back.rs`.

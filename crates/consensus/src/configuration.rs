@@ -45,8 +45,9 @@ pub struct Configuration {
     pub emblems: BTreeSet<u64>,
     /// Which seat each of these had handed over, to a holder that was not yet known to have taken it. A leader that
     /// starts from a snapshot has not seen those changes, and would otherwise release them as if they were spares.
+    /// It goes by address, since a replica has another id after a power loss.
     #[serde(default)]
-    pub handed_over: BTreeMap<Id, usize>,
+    pub handed_over: BTreeMap<Address, usize>,
 }
 
 impl Configuration {

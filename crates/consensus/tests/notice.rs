@@ -332,6 +332,36 @@ fn a_leader_that_starts_from_a_later_snapshot_knows_whose_seat_was_not_taken() {
     }
 }
 
+/// Each spare in turn dies as it gets the seat. The leaver has another id once it has lost its power.
+#[test]
+fn a_leaver_that_has_lost_its_power_stays_while_no_spare_has_taken_its_seat() {
+    for seed in 0..24 {
+        let spares = 3..4 + seed as usize % 2;
+        let mut cluster = healthy(seed, 3, spares.len());
+        for n in spares.clone() {
+            (cluster.machines[n].sync_time, cluster.machines[n].defers_writes) = (ms(300), true);
+        }
+        cluster.consensus(0).give_notice();
+        for _ in spares.clone() {
+            let newcomer = |c: &Cluster| {
+                let seats = c.machines[1].disk.saved.seats();
+                let is_up = |n: usize| c.machines[n].process.is_some();
+                spares.clone().find(|&n| is_up(n) && seats.contains(&address(n)))
+            };
+            cluster.run_until(ms(30_000), |it| newcomer(it).is_some()).unwrap();
+            cluster.power_off(newcomer(&cluster).unwrap());
+        }
+        assert_eq!(take_away_next(&mut cluster, ms(500)), None, "seed {seed}");
+        cluster.power_off(0);
+        cluster.start(0);
+        cluster.consensus(0).give_notice();
+        assert_eq!(take_away_next(&mut cluster, ms(30_000)), None, "seed {seed}");
+        assert_eq!(holders(&cluster), [0, 1, 2], "seed {seed}");
+        cluster.start(3);
+        dismiss(&mut cluster, &[0], ms(10_000));
+    }
+}
+
 #[test]
 fn the_old_seats_stay_if_the_spares_for_most_of_them_die_during_the_change() {
     let mut taken_back = 0;

@@ -64,7 +64,7 @@ fn judge(consensus: &Consensus, leaver: &Presence) -> Leaving {
     let knows =
         |seat: &Replica| peers.at(&seat.address).map(|it| it.seats_saved_at >= seats.changed_at);
     let is_known = configuration.has_quorum(|seat| knows(seat) == Some(true))
-        && consensus.untaken_seat(leaver.name.id).is_none()
+        && consensus.untaken_seat(&leaver.name.address).is_none()
         && configuration.voters.iter().all(|seat| knows(seat) != Some(false));
     if consensus.next_configuration().1.iter().any(is_leavers) && !configuration.is_joint() {
         if consensus.expects_a_spare() { Leaving::HandingOver } else { Leaving::NoSpare }

@@ -48,7 +48,7 @@ pub struct Seats {
     /// An entry that was made once a seat was about to go. A spare that lags must save it, to show that its disk has not hung.
     probe: Option<u64>,
     /// Which seat each of these has handed over, until its holder is seen to have saved the end of that change.
-    handed_over: BTreeMap<Id, usize>,
+    handed_over: BTreeMap<Address, usize>,
     reported: Vec<ReplicaStatus>,
     /// The last [`Output::Seats`].
     addresses: Vec<Address>,
@@ -132,7 +132,9 @@ impl Consensus {
         let holders = configuration.outgoing.iter().zip(&configuration.voters).enumerate();
         let moved = holders.filter(|(_, (former, new))| former.address != new.address);
         self.seats.handed_over.clone_from(&configuration.handed_over);
-        self.seats.handed_over.extend(moved.map(|(seat, (former, _))| (former.id, seat)));
+        self.seats
+            .handed_over
+            .extend(moved.map(|(seat, (former, _))| (former.address.clone(), seat)));
         self.configuration = configuration;
         self.seats.changed_at = self.applied.index;
         self.is_stirred = true;
@@ -159,8 +161,11 @@ impl Consensus {
             (seat.address.clone(), if is_sound { now } else { last })
         };
         self.seats.sound_at = self.configuration.voters.iter().map(review).collect();
-        let open =
-            self.seats.handed_over.keys().filter_map(|&id| Some((id, self.untaken_seat(id)?)));
+        let open = self
+            .seats
+            .handed_over
+            .keys()
+            .filter_map(|it| Some((it.clone(), self.untaken_seat(it)?)));
         self.seats.handed_over = open.collect();
         if self.learns_at_a_new_address() {
             self.seats.expects_spares_until = self.clock.now + SPARES_ANSWER_WITHIN;
@@ -168,8 +173,8 @@ impl Consensus {
     }
 
     /// The seat that this replica has handed over, unless its new holder has shown that it has taken it.
-    pub(super) fn untaken_seat(&self, former: Id) -> Option<usize> {
-        let seat = *self.seats.handed_over.get(&former)?;
+    pub(super) fn untaken_seat(&self, former: &Address) -> Option<usize> {
+        let seat = *self.seats.handed_over.get(former)?;
         let holder = self.configuration.voters.get(seat)?;
         let has_saved =
             |it: &Presence| it.name.id == holder.id && it.seats_saved_at >= self.seats.changed_at;
@@ -375,7 +380,7 @@ impl Consensus {
                 && is_as_safe(DOMAIN, &Replica::from(*spare))
                 // Earlier releases did not note the host.
                 && (holder.host.is_empty() || is_as_safe(HOST, &Replica::from(*spare)))
-                && (!spare.has_notice || self.untaken_seat(spare.name.id) == Some(seat))
+                && (!spare.has_notice || self.untaken_seat(&spare.name.address) == Some(seat))
         });
         let mut ranked = Vec::from_iter(spares.chain(restarted));
         ranked.sort_by_key(|it| {
