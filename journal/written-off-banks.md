@@ -56,15 +56,25 @@ A bank that overlooked its pause and the second bank that it missed failed both 
 On real processes, a bank that had returned and was sound was then written off with its job. Now the order says for how long the first bank had not heard that bank. The leader refuses it if that silence has been broken, and otherwise closes that bank's link.
 A new link is welcomed only through the log, and so behind the order. A position in the order would have needed a stored field, and would miss a bank that only calls.
 
-**The witness does not look again, and that is a hole.** Its word is 2 s old when the order is taken, or older if the command was paused. If the lost bank hears it in between, that bank is a home again.
-It is told as soon as the witness knows, unless the cut begins anew. It then takes up to 2.7 s to miss the witness, and on real processes it gave a job's status after the command had returned. None of these is built:
+**The witness does not look again, so every member waits before it reports its count.** The witness's word is 2 s old when the order is taken, or older if the command was paused. If the lost bank hears it in between, that bank is a home again.
+It is told as soon as the witness knows, unless the cut begins anew. It then takes up to 2.7 s to miss the witness, and on real processes it gave a job's status after the command had returned.
 
 | option | |
 |---|---|
 | Orders perish, or the command looks once more | The order still takes time from the first bank to the witness. |
 | After missing two banks, only the first bank's word will do | It is complete, and the least code. But a bank that has missed another for 10 s during the first's outage would then wait for the first. So would one that was down. |
 | A witness turns the lost bank away from the moment of its word | That must outlast its elections, and end if the command is interrupted. A question would change the log. |
-| Each member reports its count only 12 s after its last contact with the lost bank | Names are given out only after the counts, so it is complete, and usually costs nothing. But the time of that contact must be replicated, or each election starts the 12 s anew. This looks best. |
+| **Each member reports its count only 14 s after its last contact with the lost bank** | Chosen. Names are given out only after the counts, and a member that knows of the order never speaks to that bank again. It usually costs nothing. |
+| The same, with the time of that contact in the log | An election would not start the wait anew. But it needs a stored field, and an entry before each word to another bank or else a margin. |
+
+A new leader takes its election for the last contact, so P5's clock starts only when that wait is over. No stored field is new: a count already waited for lanes, and now also waits for that of the lost bank, which the leader ends.
+A welcome counts as contact, since the lost bank hears it even if nothing more comes back. We had planned 12 s. But a bank may read a last word after a pause of just under 10 s, and takes 2.7 s more to miss its sender.
+
+**A bank whose leaders never lasted missed nobody.** It went by the banks that its log called away, and a leader says that only after 2 s. With a new one every 1.5 s, the simulator's lost bank was still a home after the wait.
+Now each leader goes by its own clock, and misses a bank until that has answered it. So after an election, calls about jobs wait for one round trip to the first bank, or to all the others.
+
+The simulator's storms have the whole wait in one seed of five, and none in the others or in the older stories. Most are over within 12 s, and would otherwise never strike the end of a recount.
+The tests are `a_bank_that_heard_its_witness_again_…` in `sim/tests/removals.rs`, and the check's `lease-glimpse`.
 
 **A replica's server goes by `CLOCK_BOOTTIME`.** We had argued that a suspended machine looks just like an outage of the first bank. That was wrong, since only `CLOCK_MONOTONIC` leaves a suspend out.
 With that clock held back by a preloaded library, a bank that was written off meanwhile gave a lost job's verdict.
@@ -74,6 +84,7 @@ With that clock held back by a preloaded library, a bank that was written off me
 ## What it costs
 
 - A write-off within 12 s of a failure, or of an election at the first bank, waits for the rest of them. Without a witness that is 11 minutes, which each such election starts anew.
+- A recount waits for 14 s after any member's election.
 - After 10 minutes without the first bank, calls about all jobs and pins wait.
 - While the first bank and another are both down, calls about all jobs and pins wait. The jobs run on.
 - Banks that were all down or paused for 10 s wait for the first.

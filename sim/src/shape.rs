@@ -76,6 +76,9 @@ pub struct Shape {
     pub chunk_bytes: usize,
     /// How long a replica may be silent before a spare takes its seat.
     pub replace_after: Duration,
+    /// How long a recount waits for a lost bank to miss the others. With a bank's true setting, a short story
+    /// would be over before the recount had ended.
+    pub parting: Duration,
     /// Whether a replica's process may resume the last one, if its machine has stayed up.
     pub keeps_tokens: bool,
     /// The longest that a frame takes on a healthy network.
@@ -124,6 +127,7 @@ impl Default for Shape {
             seed: 0,
             banks: vec![3],
             first_banks: usize::MAX,
+            parting: Duration::ZERO,
             spares: 0,
             workers: vec![None; 2],
             keepers: 2,
@@ -187,6 +191,7 @@ impl Shape {
         let (wishes, seed) = ((0..workers).map(wish).collect(), rng.u64(..));
         let has_pool = (seed >> 32) % 7 == 0;
         Shape {
+            parting: Duration::ZERO,
             workers: wishes,
             seed,
             larger_worker: None,

@@ -258,6 +258,10 @@ impl Storm {
         use Kind::*;
         let mut rng = Rng::with_seed(seed);
         let mut shape = Shape { trace, keeps_tokens: seed % 2 == 1, ..Shape::draw(&mut rng) };
+        // Most storms are over before that wait, and would never strike the end of a recount.
+        if seed.is_multiple_of(5) {
+            shape.parting = allback_bank::Settings::default().parting;
+        }
         let is_heavy = one_in(&mut rng, 25);
         if is_heavy {
             shape.chunk_bytes = 512 << 10;

@@ -545,6 +545,7 @@ impl World {
         let unix_time_at_start = Duration::from_secs(3600 * hours) + since_zero;
         let settings = Settings {
             copies,
+            parting: self.shape.parting,
             unix_time_at_start,
             rules,
             spill_above,

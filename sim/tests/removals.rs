@@ -379,3 +379,64 @@ fn no_bank_behind_a_cut_is_a_home_once_its_write_off_has_waited() {
         assert!((12..16).contains(&wait_of_a_write_off(seed, 4, &[2, 3])));
     }
 }
+
+/// Bank 2 witnesses that bank 1 is cut off, and is then heard by it until about when the order is taken.
+#[test]
+fn a_bank_that_heard_its_witness_again_is_no_home_once_it_is_written_off() {
+    for seed in 0..40 {
+        let shape = Shape { seed, banks: vec![3; 3], keeps_tokens: true, ..with_true_parting() };
+        let (mut world, mut rng) = (World::new(shape), fastrand::Rng::with_seed(seed));
+        world.run(ms(2000));
+        let [first, lost, witness] = [0, 1, 2].map(|it| world.replicas(it).map(|m| 1 << m).sum());
+        let cut = |world: &mut World, other| {
+            world.inject(Fault::CutSets(lost, other));
+            world.inject(Fault::CutSets(other, lost));
+        };
+        cut(&mut world, !lost);
+        while !world.write_off_waits(1, &[0, 2]).is_zero() {
+            world.run(ms(100));
+        }
+        assert!(!world.acts_as_home(1), "seed {seed}");
+
+        world.inject(Fault::Reconnect);
+        cut(&mut world, first);
+        while !world.acts_as_home(1) {
+            world.run(ms(1));
+        }
+        world.run(ms(rng.u64(..2) * rng.u64(..1500)));
+        cut(&mut world, witness);
+        let cut_at = world.now();
+        world.inject(Fault::WriteOff(1));
+        // The witness's next leader knows nothing of that contact, and the lost bank may be slow to notice the cut.
+        world.run(ms(rng.u64(..600)));
+        if seed % 2 == 1 {
+            let leader = world.leader(2).unwrap();
+            world.inject(Fault::Kill(leader));
+            world.inject(Fault::Start(leader));
+        }
+        for step in 0..400 {
+            let is_over = world.removal(1) == Some(Removal::WrittenOff);
+            assert!(is_over || world.now() < cut_at + ms(17_000), "seed {seed}");
+            assert!(!is_over || !world.acts_as_home(1), "seed {seed}");
+            if let Some(leader) = world.leader(1).filter(|_| seed % 4 >= 2 && step % 30 == 0) {
+                world.inject(Fault::Kill(leader));
+                world.inject(Fault::Start(leader));
+            }
+            world.run(ms(50));
+        }
+    }
+}
+
+#[test]
+fn a_recount_does_not_wait_for_a_bank_that_all_have_long_missed() {
+    let mut world = start(3, with_true_parting());
+    world.inject(Fault::Destroy(1));
+    world.run(ms(15_000));
+    world.inject(Fault::WriteOff(1));
+    world.run(ms(1000));
+    assert_eq!(world.removal(1), Some(Removal::WrittenOff));
+}
+
+fn with_true_parting() -> Shape {
+    Shape { parting: allback_bank::Settings::default().parting, ..Shape::default() }
+}

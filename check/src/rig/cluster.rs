@@ -256,6 +256,7 @@ impl Cluster {
 
     /// Waits until a client has been answered that reaches only one bank.
     pub fn await_castaway(&mut self) -> Result<bool> {
+        self.seen.has_castaway = false;
         self.wait(30 * SECOND, |c| c.seen.has_castaway)
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::cluster::{Cluster, Load, ZONES, address};
 use super::disk::Disk;
@@ -222,6 +222,8 @@ pub enum Behind {
     Crashes,
     /// It is paused from before the cut until the write-off is over.
     Sleep,
+    /// It hears bank 1 once more, between the command's last look and its order.
+    Glimpse,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -687,7 +689,22 @@ impl Strike<'_> {
             }
             let others = &Vec::from_iter((0..=c.nodes.len()).filter(|i| !seats.contains(i)));
             network::cut(&[(seats, others), (others, seats)])?;
+            if let Behind::Glimpse = behind {
+                // By then the command has no silence to wait for.
+                c.sleep(16 * SECOND)?;
+            }
             let (from, mut order) = (record::now(), c.order(&format!("write-off bank {bank}"))?);
+            if let Behind::Glimpse = behind {
+                // It looks three times, and each look waits 2 s for that bank. This is amid the last.
+                c.sleep(5 * SECOND)?;
+                let (command, witness) = (Pid::from_child(&order), c.of_bank(1, Role::Replica));
+                kill_process(command, Signal::STOP)?;
+                let rest = &Vec::from_iter(others.iter().copied().filter(|i| !witness.contains(i)));
+                network::cut_only(&[(seats, rest), (rest, seats)])?;
+                ensure!(c.await_castaway()?, "a bank that hears another is no home");
+                network::cut(&[(seats, others), (others, seats)])?;
+                kill_process(command, Signal::CONT)?;
+            }
             // Without a witness it waits for 11 minutes.
             let (deadline, mut turns) = (from + 12 * 60 * SECOND, seats.iter().cycle());
             let mut crash_at = from + 3 * SECOND;

@@ -57,6 +57,15 @@ pub fn drop_datagrams(on: bool) -> Result<()> {
 
 /// Silently drops what each of `from` sends to each of `to`, for every pair of lists.
 pub fn cut(ways: &[(&[usize], &[usize])]) -> Result<()> {
+    cut_after("", ways)
+}
+
+/// Puts these cuts in the place of all others, in one step.
+pub fn cut_only(ways: &[(&[usize], &[usize])]) -> Result<()> {
+    cut_after("flush chain bridge rig cuts\n", ways)
+}
+
+fn cut_after(script: &str, ways: &[(&[usize], &[usize])]) -> Result<()> {
     let set = |nodes: &[usize]| nodes.iter().map(|&i| host(i)).collect::<Vec<_>>().join(", ");
     let rule = |(from, to): &(&[usize], &[usize])| {
         format!(
@@ -65,7 +74,7 @@ pub fn cut(ways: &[(&[usize], &[usize])]) -> Result<()> {
             set(to)
         )
     };
-    nft(&ways.iter().map(rule).collect::<String>())?;
+    nft(&format!("{script}{}", ways.iter().map(rule).collect::<String>()))?;
     crate::record::strike()
 }
 

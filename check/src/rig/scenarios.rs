@@ -113,6 +113,7 @@ pub const FULL: &[Scenario] = &[
     ]),
     scenario("homes-write-off", FOUR_BANKS, 1, &[WriteOff(4_000), Calm(5_000), Crash(Worker), PowerLoss(Everything)]),
     scenario("lease-crashes", Layout { banks: 3, workers: 2, ..SHORT }, 1, &[Maroon(Crashes), Calm(5_000)]),
+    scenario("lease-glimpse", Layout { banks: 3, workers: 2, ..SHORT }, 1, &[Maroon(Glimpse), Calm(5_000)]),
     scenario("lease-sleep", Layout { banks: 3, workers: 2, ..SHORT }, 1, &[Maroon(Sleep), Calm(5_000)]),
     scenario("homes-lines-outage", Layout { load: Load::Rust(Mix::Lines), workers: 2, ..HOMES_OUTAGE }, 1, &[Calm(3_000), Outage(40_000)]),
     scenario("homes-kept-outage", Layout { load: Load::Rust(Mix::KeptLines), workers: 2, ..HOMES_OUTAGE }, 1, &[Calm(3_000), Outage(40_000)]),

@@ -253,6 +253,8 @@ pub(crate) enum Command<'a> {
     LeaseSpent {
         ms: u64,
     },
+    /// This lost bank has had no word from here for so long that it has noticed, if it still runs.
+    Parted(BankId),
 }
 
 /// What a bank has no more of.

@@ -1,6 +1,7 @@
 //! What an operator's removals excuse, and what they do not.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use allback_protocol::membership::Removal;
 use allback_protocol::{BankId, TableId};
@@ -48,6 +49,11 @@ impl Checker {
         self.healed_at = self.healed_at.map(|_| self.clock.now());
     }
 
+    /// P5's clock stands while a recount waits for the lost bank to miss the others, and for no longer than it may.
+    pub(super) fn wait_of_a_recount(&self) -> Duration {
+        if self.losses() > self.write_offs() { self.parting } else { Duration::ZERO }
+    }
+
     /// A user was told that `table` is lost.
     pub fn told_of_loss(&mut self, table: TableId) {
         self.report.lost_reads += 1;
@@ -82,7 +88,11 @@ impl Checker {
     }
 
     pub(super) fn removal_reached(&mut self, bank: BankId, stage: Removal) {
+        let (now, wait) = (self.clock.now(), self.wait_of_a_recount());
         self.removals.stages.insert(bank, stage);
+        if self.wait_of_a_recount() < wait {
+            self.healed_at = self.healed_at.map(|it| now.min(it + wait));
+        }
         self.report.retired += u64::from(stage == Removal::Retired);
         self.report.written_off += u64::from(stage == Removal::WrittenOff);
         if stage == Removal::Recounting {

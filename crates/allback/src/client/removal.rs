@@ -105,7 +105,8 @@ impl Client {
     ///
     /// Jobs that had work there fail and say so, and the others carry on. It first waits until the bank
     /// [can answer for no job](Client::bank_may_serve_for), and gives [`Error::BankIsBack`] if the bank trades
-    /// meanwhile. Once this returns, the cluster goes on with it by itself.
+    /// meanwhile. Once this returns, the cluster goes on with it by itself. Only when that is
+    /// [complete](Client::follow_removal) are the bank's names free, and is it sure to answer for none.
     pub fn write_off_bank(&self, bank: BankId) -> Result<(), Error> {
         self.wait_until_missed(bank)?;
         loop {

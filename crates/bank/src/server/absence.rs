@@ -5,6 +5,8 @@
 //! of a write-off before the command returns. If it is cut off from the first bank and another, it waits for either.
 //! One that misses only the first cannot tell that from an outage of the first. It goes on until its [`HOME_LEASE`]
 //! ends, and a write-off [waits for that](allback_protocol::membership::may_still_serve) unless a second bank misses it.
+//! It may hear that bank again before the order is taken, so the write-off [ends](super::removals::Partings) only
+//! when every member has been out of touch with it for long enough.
 
 use std::time::Duration;
 
@@ -96,9 +98,7 @@ impl Absence {
 
 impl Leader {
     pub fn may_be_written_off(&self, bank: &Bank, now: Time) -> bool {
-        let misses = |id| {
-            bank.directory.is_away(id) && !self.peers.get(&id).is_some_and(|it| it.is_heard(now))
-        };
+        let misses = |id| self.peers.get(&id).is_none_or(|it| it.is_missed(now));
         self.absence.was_down
             || self.absence.lease(bank, now).is_zero()
             || misses(BankId::FIRST) && bank.directory.others().filter(|&id| misses(id)).count() > 1

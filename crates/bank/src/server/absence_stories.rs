@@ -124,7 +124,10 @@ fn idle_time_beside_another_bank_does_not_count_as_an_outage_at_a_restart() {
         story.hear(link, &FromBank::Trading);
         story.tick();
     }
-    assert!(story.restarted_after(1).is_home_after(1));
+    let mut story = story.restarted_after(1);
+    let link = story.link_to(2);
+    story.hear(link, &WELCOME);
+    assert!(story.is_home_after(1));
 }
 
 #[test]
@@ -177,6 +180,17 @@ fn a_bank_that_is_cut_off_from_the_first_and_another_is_no_home_until_it_hears_e
     let link = story.link_to(2);
     story.hear(link, &WELCOME);
     assert!(story.is_home_after(0));
+}
+
+#[test]
+fn a_bank_whose_leaders_never_last_misses_the_others_too() {
+    let mut story = Story::among(3);
+    story.is_assured_by(0);
+    for _ in 0..12 {
+        story.is_home_after(1);
+        story.elect();
+    }
+    assert!(!story.is_home_after(0));
 }
 
 #[test]

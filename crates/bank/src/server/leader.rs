@@ -23,7 +23,7 @@ use super::peer::Peers;
 use super::planner::Planner;
 use super::proposals::Proposals;
 use super::readers::Readers;
-use super::removals::HandOverWatch;
+use super::removals::{HandOverWatch, Partings};
 use super::room::RoomWatch;
 use super::stalls::Stalls;
 use crate::Bank;
@@ -56,6 +56,7 @@ pub(super) struct Leader {
     pub outgrown: Outgrown,
     pub stalls: Stalls,
     pub hand_over: HandOverWatch,
+    pub partings: Partings,
     pub lookups: Lookups,
     pub duplicate_disks: DuplicateDisks,
     pub duplicate_banks: DuplicateBanks,

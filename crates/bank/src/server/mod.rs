@@ -118,6 +118,9 @@ pub struct ServerConfig {
 pub struct Settings {
     /// A worker that is silent for this long, while the leader listens, is fenced.
     pub lease: Duration,
+    /// How long after its last contact with a lost bank this one reports its count. Only the simulator shortens
+    /// it, so that recounts also end amid its faults.
+    pub parting: Duration,
     /// In how many failure domains a table is saved.
     pub copies: usize,
     /// How many MiB the unfinished tasks here may count for, before the job with the most fails.
@@ -139,6 +142,7 @@ impl Default for Settings {
         let lease = Duration::from_millis(2500);
         Settings {
             lease,
+            parting: removals::PARTING,
             copies: 3,
             frontier_mb: DEFAULT_FRONTIER_MB,
             frontier_disk_mb: DEFAULT_FRONTIER_DISK_MB,

@@ -82,6 +82,8 @@ pub(super) struct Peer {
     kept_up_at: Time,
     /// Since when this leader has found it unreachable.
     unheard_since: Option<Time>,
+    /// When it last answered, as of the last tick. The dialer forgets that with the link.
+    answered_at: Option<Time>,
 }
 
 #[derive(Clone, Copy)]
@@ -127,6 +129,7 @@ impl Peer {
             ack_at: Time::ZERO,
             kept_up_at: Time::ZERO,
             unheard_since: None,
+            answered_at: None,
         }
     }
 
@@ -168,6 +171,13 @@ impl Peer {
         self.dialer.heard_at().is_some_and(|heard_at| now < heard_at + UNREACHABLE)
     }
 
+    /// Whether it has not answered for longer than an election takes. A new leader misses it until it answers, or
+    /// a bank whose leaders never last would miss nobody.
+    pub fn is_missed(&self, now: Time) -> bool {
+        let answered_at = self.answered_at.max(self.dialer.heard_at());
+        answered_at.is_none_or(|at| now >= at + UNREACHABLE + AWAY)
+    }
+
     /// If it `was` away, it stays so for a new leader until it is heard.
     pub fn is_away(&mut self, was: bool, now: Time) -> bool {
         self.unheard_since = (!self.trades(now)).then(|| self.unheard_since.unwrap_or(now));
@@ -191,6 +201,7 @@ impl Peer {
     }
 
     pub fn watch_link(&mut self, now: Time) {
+        self.answered_at = self.answered_at.max(self.dialer.heard_at());
         self.is_cut_off =
             self.has_stopped_calling(now) || !self.is_heard(now) && self.is_away(false, now);
     }

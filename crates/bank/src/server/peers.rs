@@ -28,6 +28,8 @@ impl Leader {
         if let Some(old) = peer.incoming.replace(incoming) {
             state.links.close(old.link);
         }
+        // It will hear the welcome, even if nothing more of it comes here.
+        peer.called_at = Some(now);
         if !doubts {
             peer.invite_batches(&mut state.links);
         }

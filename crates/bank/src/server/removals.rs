@@ -1,17 +1,19 @@
 //! The leader's part in the removal of a bank: who is told of it, and whom it stops talking to.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use allback_protocol::BankId;
 use allback_protocol::link::Time;
-use allback_protocol::membership::{Membership, Removal};
+use allback_protocol::membership::{Membership, OUTAGE, Removal};
 use allback_protocol::message::{Estate, FromBank, ToBank};
 use allback_protocol::status::ReplicaStatus;
 
 use super::attendance::Workers;
 use super::leader::Leader;
 use super::peer::Peers;
-use super::peer::UNREACHABLE;
+use super::peer::{AWAY, UNREACHABLE};
+use super::proposals::Proposals;
 use super::{ServerState, Settings};
 use crate::Rules;
 use crate::command::Command;
@@ -20,6 +22,9 @@ use crate::command::Command;
 const PATIENCE: Duration = Duration::from_secs(4);
 /// The pause before the next try. By its end, a leader whose disk hangs has stepped down.
 const REST: Duration = Duration::from_secs(10);
+/// A lost bank may read the last word from here after a pause that is just short of an [`OUTAGE`], and
+/// [miss](super::peer::Peer::is_missed) this bank only some time after that.
+pub(super) const PARTING: Duration = OUTAGE.saturating_add(AWAY.saturating_mul(2));
 /// So little may come even out of what a disk keeps in reserve.
 const SMALL_ESTATE_BYTES: u64 = 4 << 20;
 
@@ -45,6 +50,24 @@ impl HandOverWatch {
     }
 }
 
+/// When this leader was last in touch with each bank that is out. Any bank may be the one whose silence stops a
+/// lost bank from acting as a home, and may have spoken to it since the operator looked.
+#[derive(Default)]
+pub(super) struct Partings(BTreeMap<BankId, Time>);
+
+impl Partings {
+    /// Lets the count be reported once each lost bank must have missed this one.
+    pub fn tend(&mut self, state: &ServerState, proposals: &mut Proposals, now: Time) {
+        let lost = state.bank.directory.membership().at(Removal::Recounting);
+        for bank in lost.filter(|&it| state.bank.removals.awaits_parting(it)) {
+            // The last leader may have been in touch until its end.
+            if now >= *self.0.entry(bank).or_insert(now) + state.config.settings.parting {
+                proposals.push(&Command::Parted(bank));
+            }
+        }
+    }
+}
+
 impl Leader {
     pub fn handle_membership(&mut self, state: &ServerState, membership: Membership) {
         if membership.version > state.bank.directory.membership().version {
@@ -54,9 +77,10 @@ impl Leader {
 
     /// Hangs up on banks that are out. It cannot wait for a tick: their channels are gone, so the
     /// next word from one would look like proof that this bank has forgotten batches.
-    pub fn drop_removed_peers(&mut self, state: &mut ServerState) {
+    pub fn drop_removed_peers(&mut self, state: &mut ServerState, now: Time) {
         let is_out = |&bank: &_, _: &mut _| state.bank.removal(bank).is_some_and(Removal::is_out);
         for (bank, peer) in self.peers.extract_if(.., is_out) {
+            self.partings.0.insert(bank, now.saturating_sub(peer.unheard_for(now)));
             let incoming = peer.incoming.map(|incoming| incoming.link);
             peer.dialer.links().chain(incoming).for_each(|link| state.links.close(link));
             self.placer.handle_disk_list(bank, Vec::new());

@@ -49,6 +49,7 @@ impl Leader {
             outgrown: Default::default(),
             stalls: Default::default(),
             hand_over: Default::default(),
+            partings: Default::default(),
             lookups: Default::default(),
             reserves: Default::default(),
             duplicate_banks: Default::default(),
@@ -109,7 +110,8 @@ impl Leader {
 
     /// Tells everyone what the last entry means for them.
     pub fn handle_applied(&mut self, state: &mut ServerState, effects: Vec<Effect>, now: Time) {
-        self.drop_removed_peers(state);
+        self.drop_removed_peers(state, now);
+        self.partings.tend(state, &mut self.proposals, now);
         let mut replies = effects.iter().filter_map(|effect| match effect {
             Effect::Replied(reply) => Some(reply.clone()),
             _ => None,
@@ -193,6 +195,7 @@ impl Leader {
             }
             self.tend_peers(state, now);
             self.tend_retirements(state, now);
+            self.partings.tend(state, &mut self.proposals, now);
             spread::tend(&mut self.planner, &mut self.peers, state, now);
             self.relocate_workers(state, now);
             self.reserves.handle_tick();

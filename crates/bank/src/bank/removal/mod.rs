@@ -93,6 +93,15 @@ impl Removals {
         self.recount.awaits(from, lane)
     }
 
+    /// Whether this bank's count waits until the `lost` bank must have missed it.
+    pub fn awaits_parting(&self, lost: BankId) -> bool {
+        self.recount.awaits(lost, Lane::Credit)
+    }
+
+    pub(super) fn handle_parting(&mut self, lost: BankId) {
+        self.recount.handle_parting(lost)
+    }
+
     /// Those of the results of jobs that are being handed over.
     pub fn shares(&self) -> impl Iterator<Item = &Share> {
         self.bequests.shares()

@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 pub(super) struct Recounter {
     /// How many banks had been lost when it began. That tells it from earlier ones.
     number: Option<usize>,
-    /// The lanes whose items were on their way at the cut, and are still to be counted.
+    /// The lanes whose items were on their way at the cut, and are still to be counted. That of a lost
+    /// bank's credit brings nothing, and ends only once that bank must have missed this one.
     awaited: BTreeSet<(BankId, Lane)>,
     has_reported: bool,
     /// At the first bank: the sum of the counts so far, and whose are complete.
@@ -47,6 +48,10 @@ impl Recounter {
         if self.number == Some(number) {
             self.awaited.remove(&(from, lane));
         }
+    }
+
+    pub fn handle_parting(&mut self, lost: BankId) {
+        self.awaited.remove(&(lost, Lane::Credit));
     }
 
     pub fn can_report(&self) -> bool {

@@ -128,6 +128,10 @@ impl Story {
 
     fn exchange_all(&mut self) {
         self.apply(0, &codec::encode(&Command::HandOver(BankId(REMOVED as u16))));
+        for at in 0..3 {
+            let lost = self.banks[at].directory.membership().at(Removal::Recounting).next();
+            lost.inspect(|&bank| self.apply(at, &codec::encode(&Command::Parted(bank))));
+        }
         let live = || (0..3).filter(|&at| self.lost != Some(at));
         let pairs = live().flat_map(|from| live().map(move |to| (from, to)));
         for (from, to) in pairs.filter(|(from, to)| from != to).collect::<Vec<_>>() {

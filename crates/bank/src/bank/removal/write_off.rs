@@ -7,6 +7,9 @@
 //!
 //! Missing credit keeps its account open meanwhile, so nothing has to pause. If a second bank is
 //! lost, the recount starts over. Reading, reporting and writing off are all done a part at a time.
+//!
+//! The lost bank may run on behind a cut, and answer for its names until it misses the others. So no bank reports
+//! before it has been out of touch with that one for long enough, and the names are given out only after the counts.
 
 use allback_credit::{Loss, Surplus};
 use allback_protocol::BankId;
@@ -30,7 +33,9 @@ impl Bank {
         for bank in self.directory.others() {
             self.channels.push_in_both_lanes(bank, &counted);
         }
-        self.removals.recount = Recounter::begin(number, self.directory.incoming_lanes().collect());
+        let lost = membership.at(Removal::Recounting).map(|bank| (bank, Lane::Credit));
+        let awaited = self.directory.incoming_lanes().chain(lost).collect();
+        self.removals.recount = Recounter::begin(number, awaited);
         for identity in self.identities.live.values_mut() {
             identity.remote_calls.abandon(|bank| self.directory.is_lost(bank));
         }
