@@ -11,3 +11,7 @@ The worker knows such an error by its words. Its type does not come through a Py
 Limits on what the whole cluster holds may pass, and are tried as before.
 
 **Test.** `a_job_over_a_limit_fails_by_its_name_and_stops_no_other` in `end_to_end/limits.rs`.
+
+**Its first form read too much.** It searched the whole text of the verdict, which also has the task's arguments and a crashed prover's last lines. A task that had those words in its arguments,
+or had handled the error and logged it, was given up after two tries in an outage. Now only the error's own words count, and never those of a crash.
+An error that is wrapped in other words is missed. That costs only the usual tries.

@@ -347,6 +347,9 @@ impl Error {
 
     /// Spares the task any blame, unless it or its prover is at fault.
     fn excuse(&self, cx: &mut Context) {
+        if matches!(self, Error::Ended { .. }) {
+            cx.note_crash();
+        }
         let is_excused = match self {
             Error::Ended { killer: Killer::Unknown, .. } => cx.excused_runs() < DOUBTFUL_KILLS,
             Error::Walked(_) => cx.excused_runs() < DOUBTFUL_WALKS,

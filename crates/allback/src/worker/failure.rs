@@ -3,6 +3,7 @@
 use std::any::Any;
 use std::cell::Cell;
 use std::fmt::Write;
+use std::mem::take;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Once;
 use std::sync::atomic::AtomicBool;
@@ -66,12 +67,15 @@ pub(super) fn may_be_due_to_a_signal(cx: &mut Context) -> bool {
 impl Failure {
     /// The text for the verdict. It goes into the job's log too, unless the run is not to blame.
     #[cold]
-    pub fn explain(self, task: &str, arguments: Option<String>, cx: &Context) -> String {
+    pub fn explain(self, task: &str, arguments: Option<String>, cx: &mut Context) -> String {
         let mut text = format!("task `{task}` at depth {}", cx.depth());
         // To show an error, or to drop it, is the user's code too.
-        text += &catch_unwind(AssertUnwindSafe(|| self.into_words())).unwrap_or_else(|panic| {
+        let words = catch_unwind(AssertUnwindSafe(|| self.into_words())).unwrap_or_else(|panic| {
             format!(" erred, and showing the error{}", Failure::Panic(panic).into_words())
         });
+        cx.is_over_limit =
+            !take(&mut cx.has_crashed) && super::fixed_limits::is_exceeded_in(&words);
+        text += &words;
         if cx.was_hindered {
             return text;
         }

@@ -224,7 +224,7 @@ impl Handlers {
         kind: Kind,
         payload: &[u8],
         tables: &mut Handles,
-        cx: &Context,
+        cx: &mut Context,
     ) -> String {
         failure.explain(self.name_of(kind, payload), self.arguments(kind, payload, tables), cx)
     }
