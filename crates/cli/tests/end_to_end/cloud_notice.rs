@@ -52,3 +52,15 @@ fn the_handler_runs_its_command_at_each_clouds_notice_and_no_sooner() {
         assert!(requests.load(Ordering::SeqCst) > CALM_REQUESTS, "{cloud} had no notice yet");
     }
 }
+
+#[test]
+fn the_handler_fails_at_once_if_it_could_never_hear_or_heed_a_notice() {
+    let mock = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", mock.local_addr().unwrap());
+    for (path, missing) in [("/nowhere", "curl"), (&std::env::var("PATH").unwrap(), "no-drain")] {
+        let mut handler = Command::new("timeout");
+        handler.args(["10", "env", &format!("PATH={path}"), HANDLER, "gcp", &url, "no-drain"]);
+        let ran = run(&mut handler);
+        assert_eq!((ran.code, ran.stderr), (Some(2), format!("{missing} is not installed\n")));
+    }
+}
