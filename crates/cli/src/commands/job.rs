@@ -12,6 +12,7 @@ use allback_protocol::text::{indented, one_line};
 use allback_prover::{Program, Shipped, Start};
 use anyhow::{Context, Result, bail};
 use indicatif::HumanCount;
+use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
 use super::parse_time;
@@ -132,6 +133,7 @@ pub struct LogsArgs {
 }
 
 pub fn submit(args: SubmitArgs, out: Output) -> Result<Exit> {
+    serde_json::from_str::<IgnoredAny>(&args.payload).context("the task is not JSON")?;
     let program = NewProgram { program: args.program, command: args.command }.read()?;
     with_client(args.job.client, move |client| {
         // Once the job is on its way, giving up could not tell whether it has started.
@@ -144,7 +146,6 @@ pub fn submit(args: SubmitArgs, out: Output) -> Result<Exit> {
         };
         let job = match program {
             Some(program) => {
-                serde_json::from_str::<Value>(&args.payload).context("the task is not JSON")?;
                 let json = allback_protocol::text::json_on_one_line(args.payload.as_bytes());
                 // By this the bank knows a later try, and starts no second job.
                 let call = RandomState::new().hash_one(0);

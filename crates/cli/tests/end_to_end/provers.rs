@@ -38,6 +38,27 @@ fn hanging(turn: &Turn) -> Vec<u32> {
 }
 
 #[test]
+fn the_words_of_a_fixed_limit_in_a_tasks_arguments_or_log_do_not_cut_its_tries_short() {
+    let turn = Turn::take();
+    let words = allback::Error::Oversized(2 << 20).to_string();
+    let prover = format!(
+        r#"echo allback 2 errs exits
+        while read -r _ n type _; do
+            tries={}/$type; echo >>$tries
+            if [ $(wc -l <$tries) -gt 2 ]; then echo "$n done"
+            elif [ $type = errs ]; then echo "$n error : the service is down"
+            else echo "$n add tries 1"; echo "handled: {words}" >&2; exit 1
+            fi
+        done"#,
+        turn.path("").display()
+    );
+    let up = up(&turn, "--workers 1 --banks 1 --slots 1", &["sh", "-c", &prover]);
+    let client = up.client();
+    let jobs = [submit(&client, "errs", &format!("{words:?}")), submit(&client, "exits", "0")];
+    assert_eq!(jobs.map(|it| it.wait().unwrap().verdict), [const { Some(Verdict::Done) }; 2]);
+}
+
+#[test]
 fn a_prover_gets_an_indented_file_of_any_length_on_one_line() {
     let turn = Turn::take();
     let echo = r#"echo allback 2 echo; while read -r _ n _ _ _ it; do echo "$n emit : $it"; echo "$n done"; done"#;
@@ -48,6 +69,9 @@ fn a_prover_gets_an_indented_file_of_any_length_on_one_line() {
     assert_eq!(up.run(&submit).code, Some(0));
     let job = up.client().job("file").unwrap();
     assert_eq!(job.results::<serde_json::Value>().next().unwrap().unwrap(), goal);
+    fs::write(turn.path("goal.json"), "[1,\n]").unwrap();
+    let refused = up.run(&submit).stderr;
+    assert!(refused.contains("not JSON") && refused.contains("line 2"), "{refused}");
 }
 
 #[test]
