@@ -149,7 +149,7 @@ fn a_crash_is_charged_to_its_task_and_the_worker_carries_on() {
         let reason = failure(&submit(&client, task, json));
         assert!(reason.contains(words), "{reason}");
     }
-    let lines = DynamicTask { name: "pid".into(), arguments: b"[\n]".into(), ..Default::default() };
+    let lines = DynamicTask { name: "put".into(), arguments: b"[\n]".into(), ..Default::default() };
     assert!(failure(&client.submit("lines", &lines).unwrap()).contains("must be one line"));
     for (task, name, others) in
         [("stranger", "stranger", 0), ("spawn-stranger", "stranger", 0), ("spawn-older", "pid", 1)]
