@@ -18,7 +18,9 @@ so their queued members are simply dropped as they come up: a worker is told wit
 
 The price is that a void member may wait in a queue for long. Three things had to allow for that:
 
-- It is never given up or parked. A task that has had its tries pauses until its escrow is firm.
+- It is never given up or parked. A task that has had its tries pauses until its escrow has a fate, and asks for that to be void.
+  At first it only paused, which was a wrong guess: with a slow save, a job then had no task running and no verdict for as long as that took (9 s in a test).
+  Now the putter runs again and waits inside its run, as it did before escrows.
 - A cut leaves it out, with the scopes that it has opened. A paused job's queues do not move, so waiting for it would never end.
 - It counts toward the frontier beside the work that replaces it.
 

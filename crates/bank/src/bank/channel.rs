@@ -102,6 +102,8 @@ pub(super) enum Item {
     StandIn(String, Option<Box<super::rewind::StandIn>>),
     /// From its home: the [escrow](super::escrows) can no longer be void. [`Item::Forget`] follows.
     Firm(EscrowId),
+    /// To its home: make the escrow void, unless it has a fate.
+    Doom(EscrowId),
 }
 
 impl Item {
@@ -167,7 +169,7 @@ impl Item {
                 Vec::new()
             }
             Item::Cost(..) | Item::Unfinished(_) => Vec::new(),
-            Item::Settings(..) | Item::Firm(_) => Vec::new(),
+            Item::Settings(..) | Item::Firm(_) | Item::Doom(_) => Vec::new(),
             Item::Cancel(_) | Item::Forget(_) | Item::Windows(_) | Item::Embargo(_) => Vec::new(),
         }
     }

@@ -107,6 +107,7 @@ impl Bank {
                 &self.directory,
                 &mut self.channels,
             ),
+            Item::Doom(escrow) => super::escrows::doom(self, escrow),
             Item::Firm(escrow) => self.escrows.note_firm(escrow),
             Item::Forget(account) => {
                 self.cancelled.remove(&account);

@@ -29,7 +29,7 @@ const SPARE_ROOM: u32 = 256;
 const CLEANUP_PAUSES_MS: (u64, u64) = (2000, 3_600_000);
 /// So many of those last a day.
 const MOST_TIMES_PUT_OFF: u8 = 34;
-/// A task that is to be given up looks so often whether its escrow is firm.
+/// A task that is to be given up looks so often whether its escrow has a fate.
 const ESCROW_PAUSE_MS: u64 = 250;
 const NOT_NAMED_AGAIN: &str = "\n  It was not replaced, since its last runs did not get to a call of `on_failure`. \
     A task that a checkpoint names must make that call itself.";
@@ -157,10 +157,17 @@ impl Bank {
         let (job, fate) = (task.job(), task.escrow().map(|escrow| (escrow, self.fate(escrow))));
         let history = task.history.get_or_insert_default();
         match next {
+            Next::End if history.replacement == Some(Replacement::Named) => {
+                history.replacement = Some(Replacement::Due);
+                history.tries.forgive();
+                self.aim(task, true);
+            }
             // A task that may turn out never to have been spawned cannot fail its job, or be parked.
+            // Nor may the job stand idle until some save ends, so the wait is moved into a run of the putter.
             Next::End if matches!(fate, Some((_, Fate::Open | Fate::Void))) => {
                 history.next = Some(next);
                 let until_ms = (self.clock.now_ms() + 1).next_multiple_of(ESCROW_PAUSE_MS);
+                task.escrow().inspect(|&escrow| escrows::ask_to_void(self, escrow));
                 self.queues.set_aside.pause(&mut self.parts, task, until_ms);
             }
             Next::End if fate.is_some() => {
@@ -173,11 +180,6 @@ impl Bank {
             Next::Pardon => {
                 history.pardon();
                 self.keep(task);
-            }
-            Next::End if history.replacement == Some(Replacement::Named) => {
-                history.replacement = Some(Replacement::Due);
-                history.tries.forgive();
-                self.aim(task, true);
             }
             _ if !history.is_cleanup && self.directory.successor(job.home()) != self.id => {
                 self.send_for(next, job.home(), task)

@@ -1,6 +1,7 @@
 //! Decides the fate of each escrow, once, and carries it out.
 
 use allback_protocol::EscrowId;
+use allback_protocol::message::Lane;
 use allback_protocol::task::Place;
 
 use super::{Escrow, Fate, Subject, fail_job, members};
@@ -30,8 +31,16 @@ pub(in crate::bank) fn review(bank: &mut Bank, budget: &mut Budget) {
     }
 }
 
+/// Has the home of an escrow [`doom`] it.
+pub(in crate::bank) fn ask_to_void(bank: &mut Bank, id: EscrowId) {
+    match bank.directory.answers_for(id) {
+        true => doom(bank, id),
+        false => bank.channels.with(id.home()).push(Lane::Credit, &Item::Doom(id)),
+    }
+}
+
 /// Has an open escrow made void, unless it can be firm by then.
-pub(super) fn doom(bank: &mut Bank, id: EscrowId) {
+pub(in crate::bank) fn doom(bank: &mut Bank, id: EscrowId) {
     if let Some(escrow) = bank.escrows.open.get_mut(&id) {
         escrow.is_doomed = true;
         bank.escrows.watchers.insert((Subject::Account(id), id));

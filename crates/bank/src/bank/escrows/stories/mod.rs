@@ -332,18 +332,20 @@ fn a_cancelled_job_ends_though_its_tables_are_not_saved() {
 fn a_member_is_given_up_only_once_its_escrow_is_firm() {
     for is_void in [false, true] {
         let (mut story, table) = opened();
+        // Its bank asks for the escrow to be void, but that is held up.
+        story.cut_off = Some((2, 1));
         let (bank, task) = story.find("b");
         let run = FailedRun { task, blame: Blame::Final, error: "no".into(), ran_ms: 1 };
         story.commit(bank, Commit { erred: vec![run], ..Commit::default() });
         story.pass_time(2000);
         assert!(story.banks[0].cancelled.accounts().is_empty());
-        if is_void {
-            story.replace_worker(1)
-        } else {
-            story.save(table)
+        if !is_void {
+            story.save(table);
         }
+        story.cut_off = None;
         story.pass_time(2000);
         if is_void {
+            story.give_up("a");
             story.run("putter", Run::default());
             story.expect_done(2);
         } else {
