@@ -115,6 +115,7 @@ All the decisions follow by subject.
 - [One scheduler](scheduler.md), outside the safety code, and why 4,000 slots stood idle.
 - [The customer's slice](slice.md) with tables of their real size, and what still holds it back.
 - [The slice on 118, 800 and 1,000 machines](slice-on-a-fleet.md): where its chains' time goes, and seven attempts. [Earlier fleets](earlier-fleets.md).
+- [Escrows](escrows.md): work goes on while its table is saved.
 - [Hand-overs on starved machines](starved-hand-overs.md): where their time goes, and how far they are from the floor.
 - [Pacing commits](pacing.md), and how large a bank should be.
 - [Stealing against pushing](stealing-and-locality.md), and running tasks where their tables are.

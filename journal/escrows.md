@@ -1,0 +1,56 @@
+# Escrows: work goes on while its table is saved
+
+## The problem, and how we knew
+
+The customer's slice used 61% of 800 machines. A few chains release most of its work, and one step in twelve of each puts a large table. The slowest chain spent 59% of its time saving, 21% queueing, 14% making tables and 6% working.
+[Three rounds of tuning](slice-on-a-fleet.md) did not move that, and loopback does not show it. [The rig](../bench/rig.py) does, in two minutes: 256 network namespaces with links of 22 Mbit/s, 16 banks, and tables a fiftieth of the size. It gave 62%, with 66, 11, 16 and 6% for the same four parts.
+
+Nothing tells a chain from its bushes, so a chain advances only as fast as those are explored, and that takes a quarter of the fleet. Holds and loans let work run ahead of a save, but stay in one bank, which is a sixteenth.
+
+## The options
+
+Percent of the slots at d30d071b, one run each, with prototypes.
+
+| on the rig | seed 3 | 4 | 9 | at depth 550 |
+|---|---|---|---|---|
+| puts wait | 65.4 | 59.9 | 60.6 | 53.4 |
+| holds for large tables, released in strides | 69.1 | | | |
+| and held keyed tasks stay in their bank | 70.2 | 60.4 | | |
+| puts wait, on links 2.7 times as fast | | 83.8 | | |
+| escrows | 89.6 | 88.1 | 89.0 | 92.4 |
+| and banks serve the shallowest first | 88.9 | | | |
+| **escrows, and readers go to the putter** | **92.0** | **89.3** | **90.7** | **94.1; 95.7** |
+| tables that cost nothing | | 95.8 | | |
+
+The real tree on ideal slots gives the limits. There the slice has 56% if puts wait, and 63% if an oracle also runs the chains first. Saves of 1.4 s, the least in which a putter can send its table once, would give 89%.
+Unsaved work that stays in its bank gives 94% with 4 banks, 83% with 16 and 78% with 40, so four banks hide the gap. Work that may go anywhere gives 94 to 97.5%, and the rig's shorter job 95%. The root makes two tables alone, so nothing passes 99%.
+
+We also thought of making a lost table again, and checking its digest. That needs no account. But a task need not be deterministic, and one that is not would fail its job for a machine's death.
+
+## Beside the scope, and not one
+
+The prototype took an escrow for a scope, in 290 lines. That is tempting: cancelling, closing and audiences are all there.
+
+| | |
+|---|---|
+| An escrow is a scope | A member then has no share of its real scope, so it can never leave. Results get a scope's limit of 4 MiB, waits for shared goals name the wrong account, and counts climb through every ancestor. |
+| A label without an account | No share to carry, and a bank need only know which escrows are open. But nothing says that all members have ended. A table in `cx.kept` is never freed, so the verdict would wait for its save. |
+| **An account beside the scope** | Chosen. Once it is firm a bank strips it from each task that passes, which is from then on like any other. So all that cannot be undone needs only to wait, and no other feature has to know. |
+
+An escrow is then a pen for reports, and knows nothing of what is in them. Marks ride along, so [the second witness](marks.md) of the job or scope sees a report that leaks, doubles or vanishes. It needed no sum of its own.
+
+**Who opens it.** An id that is reserved in advance would let first members start at once on their parent's worker. But then members and their reports could reach a bank before their escrow does. Instead the run finishes with no effects, and lists a copy of its task before its children, as for a scope.
+That costs the first members one commit. So holds and stubs stay for small tables: without stubs the prototype took 9.5 ms a hop of `line` with 200 KB, against 0.75 with them.
+
+**The label has grown by eight bytes.** A worker moves a task several times, and over 128 bytes that becomes a call of `memcpy`. So a payload now allocates from 25 bytes on, and not from 33.
+
+[The bank's side](escrows-in-a-bank.md) and [the put's](puts-that-return.md) have pages of their own.
+
+## The model
+
+[It](../models/src/escrows.rs) has an escrow in a scope, and in that a scope and another escrow. With two deaths it has 1.3 million states, and each of nine flaws breaks it.
+At first reports travelled, and with one death it had not ended after four minutes. A report on its way holds its shares, and can only put off a closing, so now they arrive at once.
+
+The model did not find the plan's [one mistake](escrows-in-a-bank.md#a-wrong-guess-a-void-member-need-not-warn-its-scope). In it, whoever drops a continuation knows why. The mistake was in a bank that has not heard yet.
+
+## What it gained
