@@ -296,17 +296,7 @@ mod tests {
 
     fn label(job: u64, priority: i32, depth: u32) -> Label {
         let job = JobId::new(BankId::FIRST, job);
-        Label {
-            job,
-            scope: None,
-            escrow: None,
-            has_own_scope: false,
-            kind: Kind(0),
-            depth,
-            priority,
-            family: Family::FIRST,
-            extra_slots: 0,
-        }
+        Label { depth, priority, ..Label::first(job, Kind(0)) }
     }
 
     fn queue(tasks: &[(u64, i32, u32)]) -> Queue<(u64, i32, u32)> {
@@ -346,17 +336,7 @@ fn members_of_many_scopes_are_taken_without_a_look_at_the_rest() {
     let (mut queue, looks) = (Queue::default(), std::cell::Cell::new(0));
     for task in 0..3000 {
         let (job, scope, family) = (account(0), Some(account(1 + task / 3)), Family::default());
-        let label = Label {
-            job,
-            scope,
-            escrow: None,
-            has_own_scope: false,
-            kind: crate::task::Kind(0),
-            depth: 0,
-            priority: 0,
-            family,
-            extra_slots: 0,
-        };
+        let label = Label { scope, family, ..Label::first(job, crate::task::Kind(0)) };
         queue.push(&label, task);
     }
     let is_cancelled = |_| {

@@ -113,17 +113,7 @@ mod tests {
 
     fn label(family: usize, depth: u32) -> Label {
         let (job, family) = (JobId::new(BankId::FIRST, 0), Family::FIRST.of_child(family, 2));
-        Label {
-            job,
-            scope: None,
-            escrow: None,
-            has_own_scope: false,
-            kind: Kind(0),
-            depth,
-            priority: 0,
-            family,
-            extra_slots: 0,
-        }
+        Label { depth, family, ..Label::first(job, Kind(0)) }
     }
 
     /// Each task is its depth.

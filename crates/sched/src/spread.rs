@@ -229,17 +229,7 @@ mod tests {
     /// Tasks of 10 ms on one slot, whose table takes a second to fetch.
     fn backlog(tasks: usize) -> WaitingReaders {
         let (job, table) = (JobId::new(BankId::FIRST, 0), TableId::new(BankId::FIRST, 1));
-        let label = Label {
-            job,
-            scope: None,
-            escrow: None,
-            has_own_scope: false,
-            kind: Kind(0),
-            depth: 0,
-            priority: 0,
-            family: Default::default(),
-            extra_slots: 0,
-        };
+        let label = Label::first(job, Kind(0));
         let (run, fetch) = (Duration::from_millis(10), Duration::from_secs(1));
         WaitingReaders { label, table, readers: tasks, tasks, run, width: 1, fetch, rent: None }
     }

@@ -384,17 +384,7 @@ fn a_return_with_other_tables_is_refused_once_its_epoch_is_cleared() {
     use allback_protocol::{AccountId, BankId};
 
     let [job, table] = [0, 1].map(|serial| AccountId::new(BankId::FIRST, serial));
-    let label = Label {
-        job,
-        scope: None,
-        escrow: None,
-        has_own_scope: false,
-        kind: Kind(0),
-        depth: 0,
-        priority: 0,
-        family: Default::default(),
-        extra_slots: 0,
-    };
+    let label = Label::first(job, Kind(0));
     let (tables, payload) = Default::default();
     let task = Call { label, mark: Default::default(), place: Place::Anywhere, tables, payload };
     let loan = LoanId { lender: WorkerId { bank: BankId::FIRST, serial: 0 }, serial: 0 };
@@ -423,17 +413,7 @@ mod tests {
 
     fn call() -> Call {
         let job = AccountId::new(BankId::FIRST, 0);
-        let label = Label {
-            job,
-            scope: None,
-            escrow: None,
-            has_own_scope: false,
-            kind: Kind(0),
-            depth: 0,
-            priority: 0,
-            family: Default::default(),
-            extra_slots: 0,
-        };
+        let label = Label::first(job, Kind(0));
         let (tables, payload) = Default::default();
         Call { label, mark: Default::default(), place: Place::Anywhere, tables, payload }
     }

@@ -134,17 +134,8 @@ mod tests {
     fn children<const N: usize>(all: [(Place, u32); N]) -> Vec<Call> {
         let (scope, depth, priority, family, extra_slots) = Default::default();
         let (job, kind) = (JobId::new(BankId::FIRST, 0), Kind(0));
-        let label = Label {
-            job,
-            scope,
-            escrow: None,
-            has_own_scope: false,
-            kind,
-            depth,
-            priority,
-            family,
-            extra_slots,
-        };
+        let label =
+            Label { scope, depth, priority, family, extra_slots, ..Label::first(job, kind) };
         Vec::from(all.map(|(place, mark)| {
             let (tables, payload) = Default::default();
             Call { label, mark: Mark(mark), place, tables, payload }

@@ -68,15 +68,12 @@ impl Story {
         let extra_slots = needs.unwrap_or_default().least.extra_slots;
         let (scope, depth, priority, family) = Default::default();
         let label = Label {
-            job: self.job,
             scope,
-            escrow: None,
-            has_own_scope: false,
-            kind: Kind(0),
             depth,
             priority,
             family,
             extra_slots,
+            ..Label::first(self.job, Kind(0))
         };
         let (tie, moved, claim, tables, payload) = Default::default();
         let task = Delivery {

@@ -179,15 +179,12 @@ fn the_results_of_a_burst_do_not_pass_for_those_of_the_canceller_that_ends_it() 
     let (job, scope, kind) = (AccountId::new(bank, 0), AccountId::new(bank, 1), Kind(0));
     let (depth, priority, family, extra_slots) = Default::default();
     let label = Label {
-        job,
         scope: Some(scope),
-        escrow: None,
-        has_own_scope: false,
-        kind,
         depth,
         priority,
         family,
         extra_slots,
+        ..Label::first(job, kind)
     };
     for message in [
         FromBank::Welcome {

@@ -142,17 +142,7 @@ fn a_scope_that_claims_too_many_members_takes_none_of_another_job() {
     let (opener, other) = (story.submit(0), story.submit(1));
     let child = |job, place| {
         let family = Default::default();
-        let label = Label {
-            job,
-            scope: None,
-            escrow: None,
-            has_own_scope: false,
-            kind: KIND,
-            depth: 1,
-            priority: 0,
-            family,
-            extra_slots: 0,
-        };
+        let label = Label { depth: 1, family, ..Label::first(job, KIND) };
         Spawn { label, mark: Default::default(), place, tables: Default::default(), payload: &[] }
     };
     let sent =
@@ -229,17 +219,7 @@ fn runs_that_do_not_count_leave_room_for_the_early_results_of_a_modest_one() {
     {
         let mut story = Story::new(rules);
         let (job, family) = (story.submit(0), Default::default());
-        let label = Label {
-            job,
-            scope: None,
-            escrow: None,
-            has_own_scope: false,
-            kind: KIND,
-            depth: 1,
-            priority: 0,
-            family,
-            extra_slots: 0,
-        };
+        let label = Label { depth: 1, family, ..Label::first(job, KIND) };
         let child = |_| Spawn {
             label,
             mark: Default::default(),
@@ -600,17 +580,7 @@ fn a_receipt_takes_a_page_of_references_and_has_the_rest_asked_for_again() {
 fn a_task_can_pass_on_100_000_tables_that_only_it_carries() {
     let mut story = Story::new(Rules::default());
     let (job, tables) = (story.submit(0), story.open_tables(100_000));
-    let label = Label {
-        job,
-        scope: None,
-        escrow: None,
-        has_own_scope: false,
-        kind: KIND,
-        depth: 1,
-        priority: 0,
-        family: Default::default(),
-        extra_slots: 0,
-    };
+    let label = Label { depth: 1, ..Label::first(job, KIND) };
     let child = || Spawn {
         label,
         mark: Default::default(),
@@ -741,17 +711,7 @@ fn the_large_members_of_a_scope_are_placed_a_few_in_each_entry() {
     let mut story = Story::new(Rules::default());
     let (job, parent, payload) = (story.submit(0), TaskId::delivered(0), vec![0; 1_000_000]);
     let family = Default::default();
-    let label = Label {
-        job,
-        scope: None,
-        escrow: None,
-        has_own_scope: false,
-        kind: KIND,
-        depth: 1,
-        priority: 0,
-        family,
-        extra_slots: 0,
-    };
+    let label = Label { depth: 1, family, ..Label::first(job, KIND) };
     for place in [Place::After(Members::new(40))].into_iter().chain([Place::Anywhere; 40]) {
         let children = vec![Spawn {
             label,
@@ -797,17 +757,7 @@ fn the_children_of_a_wide_task_are_dropped_unread() {
     for ending in ["given up", "job cancelled", "scope cancelled"] {
         let mut story = Story::new(Rules { work_per_entry: 2000, ..Rules::default() });
         let (job, parent, family) = (story.submit(0), TaskId::delivered(0), Default::default());
-        let label = Label {
-            job,
-            scope: None,
-            escrow: None,
-            has_own_scope: false,
-            kind: KIND,
-            depth: 1,
-            priority: 0,
-            family,
-            extra_slots: 0,
-        };
+        let label = Label { depth: 1, family, ..Label::first(job, KIND) };
         let child = |place| Spawn {
             label,
             mark: Default::default(),
@@ -859,17 +809,7 @@ fn the_verdict_of_a_cancel_does_not_wait_for_disowned_tasks_but_their_tables_do(
         let mut story = Story::new(Rules::default());
         let (job, tables) = (story.submit(0), story.open_tables(3));
         let family = Default::default();
-        let label = Label {
-            job,
-            scope: None,
-            escrow: None,
-            has_own_scope: false,
-            kind: KIND,
-            depth: 1,
-            priority: 0,
-            family,
-            extra_slots: 0,
-        };
+        let label = Label { depth: 1, family, ..Label::first(job, KIND) };
         let child = |place| Spawn {
             label,
             mark: Default::default(),
@@ -902,17 +842,7 @@ fn nor_does_it_wait_for_the_references_of_tasks_in_the_queue() {
     let mut story = Story::new(Rules::default());
     let (job, tables) = (story.submit(0), story.open_tables(1000));
     let family = Default::default();
-    let label = Label {
-        job,
-        scope: None,
-        escrow: None,
-        has_own_scope: false,
-        kind: KIND,
-        depth: 1,
-        priority: 0,
-        family,
-        extra_slots: 0,
-    };
+    let label = Label { depth: 1, family, ..Label::first(job, KIND) };
     let child = |_| Spawn {
         label,
         mark: Default::default(),
@@ -1090,17 +1020,7 @@ fn a_verdict_does_not_wait_for_the_many_scopes_that_a_cancellation_has_dropped_t
     for is_job_cancelled in [true, false] {
         let mut story = Story::new(Rules { work_per_entry: 1000, ..Rules::default() });
         let (job, family) = (story.submit(0), Default::default());
-        let label = Label {
-            job,
-            scope: None,
-            escrow: None,
-            has_own_scope: false,
-            kind: KIND,
-            depth: 1,
-            priority: 0,
-            family,
-            extra_slots: 0,
-        };
+        let label = Label { depth: 1, family, ..Label::first(job, KIND) };
         let inner = [Place::After(Members::new(1)), Place::Anywhere].repeat(SCOPES);
         let places = [Place::After(Members::new(inner.len() as u32))].into_iter().chain(inner);
         let child = |place| Spawn {
@@ -1136,17 +1056,7 @@ fn a_wide_tasks_children_are_dropped_unread_though_they_open_scopes_and_differ_i
         let mut story = Story::new(Rules { work_per_entry: 2000, ..Rules::default() });
         let (job, parent, family) = (story.submit(0), TaskId::delivered(0), Default::default());
         let tables = story.open_tables(20);
-        let label = Label {
-            job,
-            scope: None,
-            escrow: None,
-            has_own_scope: false,
-            kind: KIND,
-            depth: 1,
-            priority: 0,
-            family,
-            extra_slots: 0,
-        };
+        let label = Label { depth: 1, family, ..Label::first(job, KIND) };
         // The inner scopes do not end where the parts do.
         let place = |n| match n {
             0 => Place::After(Members::new(101 * 1000)),

@@ -15,17 +15,7 @@ fn job(serial: u64) -> JobId {
 }
 
 fn label(job: JobId, priority: i32) -> Label {
-    Label {
-        job,
-        scope: None,
-        escrow: None,
-        has_own_scope: false,
-        kind: Kind(0),
-        depth: 0,
-        priority,
-        family: Default::default(),
-        extra_slots: 0,
-    }
+    Label { priority, ..Label::first(job, Kind(0)) }
 }
 
 fn deliver(tasks: &mut Tasks, serial: u64, label: Label) {

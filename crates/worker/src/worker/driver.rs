@@ -236,17 +236,7 @@ fn a_drain_at_a_signal_ends_only_when_its_orphans_have_returned() {
             super::WorkerConfig { bank, replicas, cluster, profile, cores: 1, unsaved_bytes: 0 };
         let (mut worker, now) = (Worker::new(config), Time::ZERO);
         let (job, (scope, depth, priority, family)) = (AccountId::new(bank, 0), Default::default());
-        let label = Label {
-            job,
-            scope,
-            escrow: None,
-            has_own_scope: false,
-            kind: Kind(0),
-            depth,
-            priority,
-            family,
-            extra_slots: 0,
-        };
+        let label = Label { scope, depth, priority, family, ..Label::first(job, Kind(0)) };
         let (tables, payload) = Default::default();
         let call = crate::Call {
             label,
