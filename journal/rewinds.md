@@ -34,11 +34,20 @@ Instead a new job is under the embargo of a load until its first backup, which i
 
 ## Write-offs
 
-Which jobs had credit at a lost bank is known only after the recount. But before that a job can fail in other ways: its seen keys are gone, a scope reports a loss, or a task errs on a table whose home is lost.
-To tell those from a task's own failure would need a flag on every path. So every protected job is **stranded** as its home hears of the write-off, before any of that. One that had nothing there goes back needlessly. Jobs that are worth a backup are at all banks.
+Which jobs had credit at a lost bank is known only after the recount. Before that a job can fail in other ways: its seen keys are gone, a scope reports a loss, or a task errs on a table that is lost.
+Only the task's own code knows whether its error came from that table.
+
+| option | |
+|---|---|
+| Strand every protected job as its home hears of a lost bank | Built first. A job that had nothing there stopped until a client came. And `write-off disks` was not covered, so its readers failed the job that had paid for backups. |
+| A flag on every path that an error takes | It would have to pass through users' code, in three languages. |
+| **Strand a job only as it would fail, if something has been written off since its account began** | Chosen. A job that lost nothing carries on. A task's own fault costs one needless rewind, and then fails the new account, which has seen no write-off. |
+
+The same holds where a task would be parked or replaced, since its job's home judges that too. A client that meets a written-off table, in a backup or among the results, strands the job at once.
 
 If the home is the lost bank, nobody would know that the job was to go on, and a plain `wait` would be told that it is lost. So the first bank, which is never written off, keeps a **stand-in**: the job's record and ids.
-It is told after the fact. A verdict that the home gives while it is cut off is therefore lost with the home. To wait for the first bank would make every cancel depend on it.
+At first it was only told after the fact, so that no cancel depended on it. But a verdict that a cut-off home gave was then undone by its write-off, against P6. Now the home shows a verdict, and answers a cancel, only once the
+first bank has said that the stand-in is gone. The tasks are dropped at once all the same. That costs one round trip between banks, and only protected jobs pay it.
 
 ## Whose table is missing
 
@@ -55,7 +64,10 @@ That leaves the time since the last backup, in which a job could lose a result's
 | Accept it, as like a loss just after the verdict | But the user has paid for backups, and has a proof that cannot be read. |
 | The home asks the tables' homes | It would have to walk the nested tables of all banks, which only a client's store does today. |
 | Keep the job open for a last backup | The home would hold a share, and need to know that it is the only one. |
-| **Hide the verdict until a client has found the tables** | Chosen. The job is **unconfirmed**, which is almost the same as stranded, and the search is the first half of a backup. Without a client the verdict comes after a minute, so that a job which has lost nothing still ends. |
+| **Hide the verdict until a client has found the tables** | Chosen. The job is **unconfirmed**, which is almost the same as stranded, and the search is the first half of a backup. |
+
+At first only a client with backups looked, and without one the verdict came unchecked after a minute: late for a job that had lost nothing, and wrong for one that had. But a verdict is seen only through a client, and the search needs no place.
+So the home answers any client that waits with `Unconfirmed`, and that one looks. There is no timer. A job that nobody waits for stays without a verdict, and `status` says so.
 
 After the verdict nothing protects those tables, and a machine counts as live for a lease after its death. The check's first scenario overlooked that: its journeys lasted 6 s, and six clients hung on tables that were lost
 as their jobs ended. Its journeys now last until the faults are over.

@@ -55,3 +55,70 @@ def test_a_protected_job_is_backed_up_and_its_wait_warns_of_a_backup_that_fails(
             assert job.wait().rewinds == 0
         assert any("a backup has failed" in str(it.message) for it in warned)
         assert list(job.results()) == ["late"]
+
+
+GREETING = "old"
+
+
+@allback.task
+def paths(cx: allback.Context, right: int, down: int) -> int | None:
+    cx.add("expanded")
+    if right == 0 or down == 0:
+        return 1
+    with cx.scope(add_up):
+        for rest in [(right - 1, down), (right, down - 1)]:
+            cx.wait_for(rest, paths, *rest)
+    return None
+
+
+@allback.task
+def add_up(cx: allback.Context) -> int:
+    return int(sum(cx.results()))
+
+
+@allback.task
+def picky(cx: allback.Context, gate: str) -> None:
+    if GREETING == "old":
+        raise ValueError("the program is the old one")
+    cx.emit(GREETING)
+    cx.spawn(linger, gate)
+
+
+@allback.task
+def quest(cx: allback.Context, gate: str) -> None:
+    cx.spawn(paths, 4, 4)
+    cx.spawn(picky, gate)
+
+
+def test_a_shipped_job_goes_back_with_its_lemmas_and_the_program_of_its_retry(
+    tmp_path_factory: pytest.TempPathFactory, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    gate, place, dir = (tmp_path_factory.mktemp("away") / it for it in ("gate", "copy", "cluster"))
+
+    def manifests() -> set[Path]:
+        return set((place / "manifests").iterdir())
+
+    with allback.LocalCluster(2, dir=dir) as cluster:
+        protecting = cluster.with_backups(place, every=3600)
+        job = protecting.submit_keeping_lemmas("job", quest, str(gate), on_failure="park")  # type: ignore[call-arg]
+        with pytest.raises(allback.JobStalled):
+            job.wait()
+        assert job.lemma((1, 1)) is None, "a rewind could take it back"
+        first = manifests()
+        monkeypatch.setitem(globals(), "GREETING", "new")
+        job.retry(quest)
+        within(60, lambda: manifests() - first and not manifests() & first)
+        tasks = job.status().tasks
+        within(60, lambda: job.status().tasks > tasks + 10)
+
+    # Both programs go with these disks.
+    for worker in dir.glob("worker-*"):
+        shutil.rmtree(worker)
+    gate.touch()
+    with allback.LocalCluster(2, dir=dir) as cluster:
+        job = cluster.job("job")
+        job.protect(place, every=3600, rewind_after=0)
+        status = job.wait(timeout=60)
+        assert (status.rewinds, status.counters["expanded"]) == (1, 24)
+        assert sorted(job.results(), key=str) == [70, "late", "new"]
+        assert len(job.lemmas()) == 23

@@ -37,3 +37,30 @@ fn no_protected_job_is_lost_with_a_bank_even_if_its_client_dies_meanwhile() {
         assert_eq!((report.done, report.lost_jobs, report.lost_homes), (6, 0, 0), "seed {seed}");
     }
 }
+
+/// The first bank would bring the job back, so a home that it cannot hear must keep a verdict or a cancel to itself.
+#[test]
+fn a_home_that_is_cut_off_gives_no_verdict_that_its_write_off_would_undo() {
+    for seed in 0..4 {
+        let (workers, suspensions) = (vec![Some(0), Some(1)], vec![(ms(500), Mode::KeepRunning)]);
+        let shape = Shape { seed, banks: vec![3, 3], workers, keepers: 2, ..Shape::default() };
+        let shape = Shape { suspensions, rewinds: true, spreads_names: true, slots: 16, ..shape };
+        let mut world = World::new(shape);
+        world.run(ms(3000));
+        for cancels_after in [None, Some(ms(9000))].repeat(4) {
+            let root = world.task([Step::Work(ms(12_000)), Step::Emit { tables: 0, padding: 0 }]);
+            world.submit(Mission { cancels_after, ..Mission::new(root) });
+        }
+        world.run(ms(5000));
+        let [first, other] = [0, 1].map(|bank| world.replicas(bank).map(|it| 1 << it).sum());
+        world.inject(Fault::CutSets(first, other));
+        world.inject(Fault::CutSets(other, first));
+        world.run(ms(30_000));
+        let before = world.report();
+        assert!(before.done + before.cancelled < 8, "seed {seed}: {before:#?}");
+        world.inject(Fault::Destroy(1));
+        world.inject(Fault::WriteOff(1));
+        let report = world.settle();
+        assert_eq!((report.done, report.cancelled, report.lost_homes), (4, 4, 0), "seed {seed}");
+    }
+}

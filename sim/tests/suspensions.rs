@@ -91,7 +91,8 @@ fn a_job_is_cut_while_a_worker_dies_every_two_seconds() {
             world.run(ms(500));
             deaths += 1;
         }
-        assert!(deaths > 2, "seed {seed}: the copy was too quick to show anything");
+        // A shorter one would fit in after those 6 too.
+        assert!(deaths >= 8, "seed {seed}: the copy was too quick to show anything");
         // A client sometimes cannot write what it has read, and then the job goes on in its place.
         let report = world.settle();
         assert_eq!((report.cuts, report.lost_cuts, report.done), (1, 0, 1), "seed {seed}");

@@ -551,6 +551,9 @@ pub enum Refusal {
     /// A job goes back only to a copy that was made of it while it was protected, and with its present program.
     #[error("that copy is not one of the backups of this job")]
     NotItsBackup,
+    /// To a client that waits for the job, which has this id now. It looks for them, and asks again.
+    #[error("the tables of the job's results have yet to be found")]
+    Unconfirmed(JobId),
 }
 
 #[test]

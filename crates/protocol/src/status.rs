@@ -105,7 +105,7 @@ pub struct Protection {
     pub era: u64,
     /// Whether there is one that it can go back to.
     pub has_backup: bool,
-    /// Whether a bank has been written off, so that it runs no task until it has gone back.
+    /// Whether it has lost something to a write-off, so that it runs no task until it has gone back.
     pub is_stranded: bool,
     /// Whether its tasks have all finished, and its verdict waits for a client to find the tables of its results.
     pub is_unconfirmed: bool,

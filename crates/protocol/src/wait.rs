@@ -127,10 +127,12 @@ pub enum Need {
         /// Names the task, and its last error.
         reason: String,
     },
-    /// A protected job has lost a bank, and a client must take it back to its last backup.
+    /// A protected job has lost something to a write-off, and a client must take it back to its last backup.
     Rewind,
     /// The last try at backing a protected job up, or at taking it back, has failed for this reason.
     Backup(String),
+    /// A protected job's tasks have all finished, and a client must find the tables of its results.
+    Confirmation,
 }
 
 const WORKER: &str = "`allback worker --dir DIR --domain NAME`";
@@ -172,6 +174,7 @@ impl Wait {
             Need::RestOfCopy => "resuming",
             Need::Rewind => "rewind",
             Need::Backup(_) => "backup",
+            Need::Confirmation => "confirmation",
             Need::Success { .. } | Need::Cleanup { .. } => "erring",
             Need::Copy(..) => "copy",
             Need::OwnFolder { .. } => "own_folder",
@@ -189,8 +192,11 @@ impl Wait {
         let of_job = self.account.map_or(String::new(), |job| format!(" of job {job}"));
         match &self.need {
             Need::Backup(reason) => format!("there is trouble with the backups{of_job}: {reason}"),
+            Need::Confirmation => {
+                format!("no client has yet found the tables of the results{of_job}")
+            }
             Need::Rewind => format!(
-                "job {} must go back to its last backup, since a bank was written off",
+                "job {} must go back to its last backup, since something of it was written off",
                 self.account.map_or("?".into(), |job| job.to_string()),
             ),
             Need::AnyReplica(addresses) => {
@@ -374,6 +380,7 @@ impl Wait {
             }
             Need::Backup(_) => "remove the cause, or run `allback wait JOB --back-up-to PLACE --every TIME` with \
                  another place".into(),
+            Need::Confirmation => "run `allback wait JOB`".into(),
             Need::Rewind => "run `allback wait JOB --back-up-to PLACE --every TIME`, unless that runs already, or run \
                  `allback cancel JOB`".into(),
             Need::Retry { .. } => {

@@ -51,7 +51,10 @@ impl Identity {
                 answer => (BankId::FIRST, Some(answer)),
             };
             match answer {
-                None | Some(Answer::Refused(Refusal::Elsewhere(_))) => self.sleep(ms(20)).await,
+                // The client's guard confirms the job meanwhile.
+                None | Some(Answer::Refused(Refusal::Elsewhere(_) | Refusal::Unconfirmed(_))) => {
+                    self.sleep(ms(20)).await
+                }
                 Some(answer) => return (bank, answer),
             }
         }

@@ -8,18 +8,14 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use allback_place::{Location, PlaceError, Saved, Storage};
-use allback_protocol::commit::{Refusal, Request};
-use allback_protocol::message::{Answer, Query};
+use allback_protocol::JobId;
+use allback_protocol::commit::Refusal;
 use allback_protocol::resumption::Order;
 use allback_protocol::status::{JobStatus, Need};
-use allback_protocol::{JobId, TableId};
-use allback_store::MoveError;
-use allback_worker::Handles;
-use parking_lot::Mutex;
 
 use super::suspend::origin;
 use super::{Client, Job};
-use crate::{Error, StoreError};
+use crate::Error;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// A backup or rewind that has failed is tried again after this, at the latest.
@@ -119,7 +115,7 @@ impl Client {
 
 impl Job {
     /// Backs it up from now on, and takes it back to its last backup when it has waited too long for a table
-    /// without a copy, or a bank has been written off. To all clients it stays one job, with one verdict.
+    /// without a copy, or has lost something to a write-off. To all clients it stays one job, with one verdict.
     ///
     /// That is done in the background, until the verdict or until the client [leaves](Client::leave). Any client can
     /// take over by the same call, and several may be at it together. A backup that fails is logged as a warning, and
@@ -135,7 +131,7 @@ impl Job {
         self.client
             .with_backups(backups.clone())
             .check_place(&status.name, Some(origin(&status)))?;
-        self.order(Order::Protect(self.id))?;
+        self.client.tell_home(Order::Protect(self.id))?;
         self.start_keepers(backups.into())
     }
 
@@ -148,25 +144,17 @@ impl Job {
     fn start_keepers(&self, backups: Arc<Backups>) -> Result<(), Error> {
         let steps: [(&str, Step); 2] =
             [("backups", Keeper::back_up_if_due), ("rewinds", Keeper::rewind_if_due)];
-        let missing = Arc::<Mutex<_>>::default();
         for (name, step) in steps {
-            let keeper =
-                Keeper { job: self.clone(), backups: backups.clone(), missing: missing.clone() };
+            let keeper = Keeper { job: self.clone(), backups: backups.clone() };
             thread::Builder::new().name(name.into()).spawn(move || keeper.repeat(step))?;
         }
         Ok(())
-    }
-
-    fn order(&self, order: Order) -> Result<(), Error> {
-        self.client.request(Request::Resume(order), Handles::new()).map(drop)
     }
 }
 
 struct Keeper {
     job: Job,
     backups: Arc<Backups>,
-    /// A table that the job of this id has, and of which no copy was found. It may be one that no task waits for.
-    missing: Arc<Mutex<Option<(JobId, TableId)>>>,
 }
 
 type Step = fn(&Keeper, &mut Pace, JobStatus);
@@ -200,11 +188,10 @@ impl Keeper {
     }
 
     fn back_up_if_due(&self, pace: &mut Pace, status: JobStatus) {
-        if status.protection.as_ref().is_some_and(|it| it.is_unconfirmed) {
-            return self.confirm(status.id);
-        }
         let era = status.protection.as_ref().map(|it| it.era);
-        if pace.rests(era) || status.protection.is_some_and(|it| it.is_stranded) {
+        if pace.rests(era)
+            || status.protection.is_some_and(|it| it.is_stranded || it.is_unconfirmed)
+        {
             return;
         }
         let (job, Backups { to, every, .. }) = (&self.job, &*self.backups);
@@ -212,11 +199,11 @@ impl Keeper {
             let latest = job.latest.lock();
             latest.id == status.id && latest.verdict.is_none() && !self.has_left()
         };
-        let on_fault = |fault: &_| self.note_missing(status.id, fault);
+        let on_fault = |fault: &_| job.client.note_fault(status.id, fault);
         let outcome = match era {
-            None => job.order(Order::Protect(job.id)),
+            None => job.client.tell_home(Order::Protect(job.id)),
             Some(era) => (job.client.copy_job(job.name(), to.clone(), None, &is_wanted, &on_fault))
-                .and_then(|_| job.order(Order::BackedUp(job.id, era))),
+                .and_then(|_| job.client.tell_home(Order::BackedUp(job.id, era))),
         };
         let rest = match outcome {
             Ok(()) => *every,
@@ -233,45 +220,9 @@ impl Keeper {
         pace.rest = Some((Instant::now(), rest, era));
     }
 
-    /// Lets a job have its verdict, if the tables of its results are all there.
-    fn confirm(&self, id: JobId) {
-        let found = self.job.order(Order::Confirming(id)).and_then(|()| self.find_tables(id));
-        if found.is_ok() {
-            _ = self.job.order(Order::Confirm(id));
-        }
-    }
-
-    fn find_tables(&self, id: JobId) -> Result<(), Error> {
-        let (client, mut after) = (&self.job.client, None);
-        loop {
-            let Answer::Tables(page) = client.ask(Query::TablesOf(id, after))? else {
-                return Err(Error::Protocol);
-            };
-            let Some(&last) = page.last() else { return Ok(()) };
-            let store = client.identity()?.store.clone();
-            match client.0.background.wait(store.find_copies(&page)) {
-                // No backup could have these either.
-                Ok(()) | Err(MoveError::HasCleanup(_) | MoveError::TooManyTables) => {
-                    after = Some(last)
-                }
-                Err(fault) => {
-                    self.note_missing(id, &fault);
-                    return Err(fault.into());
-                }
-            }
-            self.job.order(Order::Confirming(id))?;
-        }
-    }
-
-    fn note_missing(&self, id: JobId, fault: &MoveError) {
-        if let MoveError::NoCopy(table) | MoveError::Table(StoreError::Lost(table)) = fault {
-            *self.missing.lock() = Some((id, *table));
-        }
-    }
-
     fn rewind_if_due(&self, pace: &mut Pace, status: JobStatus) {
         let cause = if status.protection.as_ref().is_some_and(|it| it.is_stranded) {
-            "a bank was written off"
+            "something of it was written off"
         } else if self.has_starved(pace, &status) {
             "it waits for a table without a copy"
         } else {
@@ -297,10 +248,7 @@ impl Keeper {
 
     /// Whether the job waits for a table without a copy, and has for long enough.
     fn has_starved(&self, pace: &mut Pace, status: &JobStatus) -> bool {
-        // Its home passes over this once the table has a copy again, or has been freed.
-        if let Some((id, table)) = self.missing.lock().filter(|it| it.0 == status.id) {
-            _ = self.job.client.identity().map(|it| it.store.tell_of_wait(table, id));
-        }
+        self.job.client.tell_of_missing(status.id);
         let waits = self.job.client.waits(status.id).unwrap_or_default();
         if !waits
             .iter()
@@ -322,7 +270,7 @@ impl Keeper {
     /// Tells the log, and whoever looks at the cluster's status.
     fn complain(&self, trouble: String) {
         self.warn(format_args!("{trouble}"));
-        _ = self.job.order(Order::Trouble(self.job.id, trouble));
+        _ = self.job.client.tell_home(Order::Trouble(self.job.id, trouble));
     }
 
     fn warn(&self, what: std::fmt::Arguments) {

@@ -16,6 +16,7 @@ use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use super::confirmation::Confirmations;
 use crate::Error;
 use crate::node::{Banks, Queries};
 
@@ -39,14 +40,15 @@ enum Topic {
 #[derive(Clone)]
 pub(super) struct Homes {
     banks: Banks,
+    pub confirmations: Arc<Confirmations>,
     hints: Arc<Mutex<BTreeMap<Topic, BankId>>>,
     /// When the list of banks last came, or empty until it comes. One call asks, and the others wait for that together.
     refreshed_at: Arc<Mutex<Arc<OnceCell<Instant>>>>,
 }
 
 impl Homes {
-    pub fn new(banks: Banks) -> Homes {
-        Homes { banks, hints: Arc::default(), refreshed_at: Arc::default() }
+    pub fn new(banks: Banks, confirmations: Arc<Confirmations>) -> Homes {
+        Homes { banks, confirmations, hints: Arc::default(), refreshed_at: Arc::default() }
     }
 
     /// Asks the home of a query's matter, or the first bank if it has none. A refusal is an error.
@@ -88,6 +90,10 @@ impl Homes {
         loop {
             match self.ask_at(bank, query.clone()).await {
                 Err(Error::Refused(Refusal::Elsewhere(other))) => (bank, hops) = (other, hops + 1),
+                Err(Error::Refused(Refusal::Unconfirmed(job))) => {
+                    self.confirmations.begin(job);
+                    sleep(IN_TRANSIT).await;
+                }
                 answer => return Ok((bank, answer?)),
             }
             self.hints.lock().insert(topic, bank);

@@ -325,7 +325,12 @@ impl Job {
     }
 
     fn note(&self, answer: Answer) -> Result<JobStatus, Error> {
-        one_job(answer).inspect(|status| self.latest.lock().clone_from(status))
+        let status = one_job(answer)?;
+        if status.protection.as_ref().is_some_and(|it| it.is_unconfirmed) {
+            self.client.0.homes.confirmations.begin(status.id);
+        }
+        self.latest.lock().clone_from(&status);
+        Ok(status)
     }
 
     pub(super) fn best_offer(&self, name: &str) -> Result<Option<Best<Output>>, Error> {

@@ -3,6 +3,7 @@
 mod awaited;
 mod background;
 mod backups;
+mod confirmation;
 mod download;
 mod drain;
 mod homes;
@@ -123,10 +124,10 @@ impl Client {
         background.runtime.spawn(banks.clone().keep_track());
         let (succession, has_left) = Default::default();
         Ok(Client(
-            Arc::new(ClientState {
+            Arc::new_cyclic(|state| ClientState {
                 succession,
                 has_left,
-                homes: Homes::new(banks.clone()),
+                homes: Homes::new(banks.clone(), confirmation::Confirmations::new(state.clone())),
                 turns: Turns::default(),
                 submissions: Submissions::default(),
                 takings: AtomicU64::new(0),

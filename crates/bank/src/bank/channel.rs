@@ -98,8 +98,8 @@ pub(super) enum Item {
     Settings(JobId, Box<super::settings::Message>),
     /// About a job that is being resumed.
     Embargo(super::resume::Embargo),
-    /// To the first bank: the [stand-in](super::rewind) for the sender's job of this name, or that it has none.
-    StandIn(String, Option<Box<super::rewind::StandIn>>),
+    /// About the [stand-in](super::rewind) for a protected job.
+    Rewind(super::rewind::Message),
 }
 
 impl Item {
@@ -157,7 +157,7 @@ impl Item {
             Item::RemovalMessage(message) => message.credit_held(),
             Item::HeldBack(share) => vec![share.credit()],
             Item::SeenKeys(message) => Vec::from_iter(message.share().map(Share::credit)),
-            Item::Owners(..) | Item::ForgetGoals(_) | Item::Names(_) | Item::StandIn(..) => {
+            Item::Owners(..) | Item::ForgetGoals(_) | Item::Names(_) | Item::Rewind(_) => {
                 Vec::new()
             }
             Item::Pause(_) | Item::Dropping(_) | Item::SuccessElsewhere(..) => Vec::new(),

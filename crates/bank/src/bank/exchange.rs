@@ -90,7 +90,7 @@ impl Bank {
             Item::HeldBack(share) => self.epochs.hold_back([share]),
             Item::Forgotten(forgotten) => self.jobs.forgotten.adopt(forgotten),
             Item::Deleted(deletions) => self.jobs.deleted.adopt(deletions),
-            Item::StandIn(name, stand_in) => self.stand_ins.hear(from, name, stand_in),
+            Item::Rewind(message) => message.handle(self, from),
             Item::Names(message) => self.names.handle(self.id, from, message),
             Item::TaskReport(report) if report.early.is_some() => self.take_early(*report),
             Item::TaskReport(report) => self.send_home(*report),

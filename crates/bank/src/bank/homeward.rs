@@ -86,7 +86,9 @@ impl Bank {
         if !self.jobs.contains(job) {
             return self.file_for_cleanup(report);
         }
-        if let Some(reason) = self.jobs.file(&mut report, &self.rules) {
+        if let Some(reason) = self.jobs.file(&mut report, &self.rules)
+            && !super::rewind::strand_if_in_doubt(self, job)
+        {
             self.end_early(job, Verdict::Failed { reason });
         }
         report.discard(&mut self.ledger);

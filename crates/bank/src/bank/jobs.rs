@@ -714,11 +714,10 @@ impl Jobs {
             Phase::Ending(verdict) => verdict.clone(),
             Phase::Over(_) => unreachable!("job {id} closed twice"),
         };
-        (job.phase, job.unix_ms.1) = (Phase::Over(verdict.clone()), Some(unix_ms));
+        (job.phase, job.unix_ms.1) = (Phase::Over(verdict), Some(unix_ms));
         self.running -= 1;
         self.awaited.remove(&id);
-        job.shown_verdict()?;
-        Some(EventKind::Verdict { job: id, name: job.name.clone(), verdict })
+        self.announcement(id)
     }
 
     /// Forgets a job that has its verdict, and gives the shares of its results.
@@ -726,7 +725,9 @@ impl Jobs {
         &mut self,
         id: JobId,
     ) -> Result<impl Iterator<Item = Share> + use<>, Refusal> {
-        if self.is_open(id) || self.get(id).is_some_and(Job::is_in_suspense) {
+        if self.is_open(id)
+            || self.get(id).is_some_and(|it| it.is_shown() && it.withholds_results())
+        {
             return Err(Refusal::StillRunning);
         }
         let job = self.by_id.remove(&id).inspect(|job| {

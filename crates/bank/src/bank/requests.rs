@@ -182,6 +182,10 @@ impl Bank {
             Request::Cancel(job) => {
                 self.end_early(job, Verdict::Cancelled);
                 rewind::reveal(self, job, Some(Verdict::Cancelled));
+                // The client asks again. If this bank is written off meanwhile, it so cancels the stand-in.
+                if rewind::has_stand_in(self, job) {
+                    return Err(Refusal::Elsewhere(self.id));
+                }
                 Reply::Ok
             }
             Request::Retry(job) | Request::Update(job, _) | Request::SetProgram { job, .. }

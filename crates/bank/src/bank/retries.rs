@@ -151,6 +151,9 @@ impl Bank {
 
     pub(super) fn go_on(&mut self, next: Next, mut task: Task) {
         let job = task.job();
+        if next == Next::End && super::rewind::strand_if_in_doubt(self, job) {
+            return self.drop_task(task);
+        }
         let history = task.history.get_or_insert_default();
         match next {
             Next::Try | Next::TryHere => self.aim(task, next == Next::Try),

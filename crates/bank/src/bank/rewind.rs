@@ -4,8 +4,9 @@
 //! makes it whole also gives it the job's name and ids, and cancels the job's old account. Until then the job is untouched, so
 //! a client that dies leaves nothing to repair. No result can be read before the verdict, so none is ever taken back.
 //!
-//! A write-off **strands** each such job: its tasks are dropped, but it has no verdict until it is cancelled. The first bank
-//! keeps a **stand-in** for those of other homes, and strands that if the home is the bank that is lost.
+//! A job that would fail for a write-off is **stranded** instead: its tasks are dropped, but it has no verdict until it is
+//! cancelled. The first bank keeps a **stand-in** for those of other homes, and strands that if the home is the bank that is
+//! lost. So a verdict is shown only once the stand-in is gone, or it could be undone.
 //!
 //! No task waits for a lost table that only a result refers to. So a job with such tables is **unconfirmed** when its account
 //! closes, and can still go back, until a client has found them all. `journal/rewinds.md` has the reasons.
@@ -44,6 +45,35 @@ pub(crate) struct StandIn {
     protection: Protection,
 }
 
+/// What a job's home and the first bank tell each other, in the lane for credit.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// The stand-in for the sender's job of this name, or that it has none for now.
+    StandIn(String, Option<Box<StandIn>>),
+    /// That job, which has this id, will never go back again.
+    Withdraw(String, JobId),
+    /// The answer to that.
+    Withdrawn(JobId),
+}
+
+impl Message {
+    pub(super) fn handle(self, bank: &mut Bank, from: BankId) {
+        match self {
+            Message::StandIn(name, stand_in) => bank.stand_ins.hear(from, name, stand_in),
+            Message::Withdraw(name, id) => {
+                bank.stand_ins.hear(from, name, None);
+                Message::Withdrawn(id).send(bank, from);
+            }
+            Message::Withdrawn(id) => note_withdrawal(bank, id),
+        }
+    }
+
+    fn send(self, bank: &mut Bank, to: BankId) {
+        bank.channels.with(to).push(Lane::Credit, &Item::Rewind(self));
+        bank.channels.is_credit_urgent = true;
+    }
+}
+
 impl StandIns {
     pub(super) fn len(&self) -> usize {
         self.0.len()
@@ -53,7 +83,7 @@ impl StandIns {
         self.0.values().map(|it| STAND_IN_BYTES + it.record.first_task.payload.len()).sum()
     }
 
-    pub(super) fn hear(&mut self, home: BankId, name: String, stand_in: Option<Box<StandIn>>) {
+    fn hear(&mut self, home: BankId, name: String, stand_in: Option<Box<StandIn>>) {
         match stand_in {
             Some(stand_in) => self.0.insert((home, name), stand_in),
             None => self.0.remove(&(home, name)),
@@ -98,14 +128,14 @@ pub(super) fn protect(bank: &mut Bank, id: JobId) -> Result<Progress, Refusal> {
     let id = bank.jobs.current(id);
     let job = bank.jobs.get(id).ok_or_else(|| homes::why_missing(bank, id))?;
     if job.protection().is_none() && job.fate().is_none() {
-        bank.jobs.protect(id, Protection::new(id, bank.position));
+        bank.jobs.protect(id, Protection::new(id, bank));
     }
     Ok(Progress::Whole(id))
 }
 
 /// The same for a job that is being resumed from this `copy`.
 pub(super) fn protect_resumed(bank: &mut Bank, id: JobId, copy: u64) {
-    let protection = Protection::new(id, bank.position);
+    let protection = Protection::new(id, bank);
     bank.jobs.protect(id, Protection { first_copy: Some(copy), has_backup: true, ..protection });
 }
 
@@ -135,17 +165,18 @@ pub(super) fn note_trouble(bank: &mut Bank, id: JobId, trouble: &str) -> Progres
 pub(crate) fn needs(bank: &Bank) -> impl Iterator<Item = (JobId, Need)> {
     bank.jobs.protected().filter(|(_, job)| job.may_rewind()).flat_map(|(id, job)| {
         let trouble = job.protection().and_then(|it| it.trouble.clone()).map(Need::Backup);
-        (job.role() == Role::Stranded)
-            .then_some(Need::Rewind)
-            .into_iter()
-            .chain(trouble)
-            .map(move |it| (id, it))
+        let client = match job.role() {
+            Role::Stranded => Some(Need::Rewind),
+            Role::Unconfirmed => Some(Need::Confirmation),
+            _ => None,
+        };
+        client.into_iter().chain(trouble).map(move |it| (id, it))
     })
 }
 
 /// A job has been given a program, which its backups lack.
 pub(super) fn begin_era(bank: &mut Bank, id: JobId) {
-    let era = Protection::new(id, bank.position).era;
+    let era = Protection::new(id, bank).era;
     if let Some(protection) = bank.jobs.protection_mut(id) {
         (protection.era, protection.first_copy, protection.has_backup) = (era, None, false);
         tell_first_bank(bank, id);
@@ -170,7 +201,8 @@ pub(super) fn look(bank: &Bank, old: JobId, head: &Head) -> Result<Progress, Ref
 pub(super) fn prepare(bank: &mut Bank, id: JobId, record: &mut records::Job) -> bool {
     let now = bank.jobs.get(id).expect("it was looked at").record(bank.clock.now_ms());
     if now.settings.deadline_unix_ms.is_some_and(|at| at <= bank.wall_ms()) {
-        reveal(bank, id, None);
+        let reason = "it had lost work or tables, and its deadline passed before it could go back";
+        reveal(bank, id, Some(Verdict::Failed { reason: reason.into() }));
         return false;
     }
     dismiss_understudy(bank, id);
@@ -181,7 +213,7 @@ pub(super) fn prepare(bank: &mut Bank, id: JobId, record: &mut records::Job) -> 
 
 /// Hides a job that has just been opened, until it takes the place of the `leading` one.
 pub(super) fn cast(bank: &mut Bank, understudy: JobId, leading: JobId) {
-    let protection = Protection::new(understudy, bank.position);
+    let protection = Protection::new(understudy, bank);
     bank.jobs.protect(understudy, Protection { role: Role::Understudy(leading), ..protection });
     bank.jobs.protection_mut(leading).expect("it may rewind").understudy = Some(understudy);
 }
@@ -221,8 +253,7 @@ pub(super) fn note_fate(bank: &mut Bank, id: JobId) {
                 (it.understudy, it.trouble) = (None, trouble);
             }
         }
-        Role::Unconfirmed => await_confirmation(bank, id),
-        Role::Stranded | Role::Replaced => {}
+        Role::Unconfirmed | Role::Stranded | Role::Replaced => {}
     }
 }
 
@@ -247,14 +278,7 @@ pub(crate) fn tables_of(bank: &Bank, id: JobId, after: Option<TableId>) -> Vec<T
     BTreeSet::from_iter(all).into_iter().take(PAGE_TABLES).collect()
 }
 
-/// Gives a client another minute to confirm a job. A dead one must not keep the verdict back for ever.
-pub(super) fn await_confirmation(bank: &mut Bank, id: JobId) {
-    if bank.jobs.get(id).is_some_and(|it| it.role() == Role::Unconfirmed) {
-        bank.loads.hold(id, bank.clock.now_ms());
-    }
-}
-
-/// A client has found the tables of a job, or none has looked for them in time.
+/// A client has found the tables of a job.
 pub(super) fn confirm(bank: &mut Bank, id: JobId) {
     if bank.jobs.get(id).is_some_and(|it| it.role() == Role::Unconfirmed) {
         reveal(bank, id, None);
@@ -268,24 +292,38 @@ pub(super) fn forget_if_unseen(bank: &mut Bank, id: JobId) {
     }
 }
 
-/// A bank has been written off. Call this before anything can fail for that.
+/// Ends a job that has lost something to a write-off. It fails for this `reason`, unless it can go back.
+pub(super) fn lose(bank: &mut Bank, id: JobId, reason: String) {
+    if !strand(bank, id) {
+        bank.end_early(id, Verdict::Failed { reason });
+    }
+}
+
+/// Stops a job until it has gone back, if it can.
+pub(super) fn strand(bank: &mut Bank, id: JobId) -> bool {
+    let may_rewind = bank.jobs.get(id).is_some_and(Job::may_rewind);
+    let protection = bank.jobs.protection_mut(id).filter(|it| may_rewind && it.has_backup);
+    let Some(protection) = protection else { return false };
+    protection.role = Role::Stranded;
+    let reason = "something of it was written off, and it did not go back to a backup";
+    bank.end_early(id, Verdict::Failed { reason: reason.into() });
+    true
+}
+
+/// The same for a job of which a task has failed, if anything has been written off since it began or last went back.
 ///
-/// Which jobs had work there is known only after the recount, and some tasks may err for lost tables before. So all go back.
-pub(super) fn strand_all(bank: &mut Bank) {
-    let reason = "a bank was written off, and the job did not go back to a backup";
-    let strand = |bank: &mut Bank, id| {
-        bank.jobs.protection_mut(id).expect("it is protected").role = Role::Stranded;
-        bank.end_early(id, Verdict::Failed { reason: reason.into() });
-    };
-    let can_go_back =
-        |job: &Job| job.may_rewind() && job.protection().is_some_and(|it| it.has_backup);
-    for (id, goes_back) in
-        Vec::from_iter(bank.jobs.protected().map(|(id, it)| (id, can_go_back(it))))
-    {
+/// The task may have read a lost table, and only its own code knows. If the fault is the task's, it will fail again.
+pub(super) fn strand_if_in_doubt(bank: &mut Bank, id: JobId) -> bool {
+    let protection = bank.jobs.get(id).and_then(Job::protection);
+    protection.is_some_and(|it| it.began_in.is_before_a_write_off(bank.directory.membership()))
+        && strand(bank, id)
+}
+
+/// A bank has been written off. The first bank takes over those of its jobs that can go back.
+pub(super) fn note_lost_bank(bank: &mut Bank) {
+    // One that has lost pages would have to be begun anew anyway.
+    for id in Vec::from_iter(bank.jobs.protected().map(|(id, _)| id)) {
         dismiss_understudy(bank, id);
-        if goes_back {
-            strand(bank, id);
-        }
     }
     let lost = bank.stand_ins.0.extract_if(.., |(home, _), _| bank.directory.is_lost(*home));
     for ((_, name), stand_in) in Vec::from_iter(lost) {
@@ -300,7 +338,7 @@ pub(super) fn strand_all(bank: &mut Bank) {
         bank.jobs.start_clock(id, bank.clock.now_ms(), record.age_ms);
         bank.jobs.add_cost(id, record.slot_us);
         bank.jobs.set_rewinds(id, record.rewinds);
-        bank.jobs.protect(id, protection);
+        bank.jobs.protect(id, Protection { has_stand_in: false, ..protection });
         strand(bank, id);
         bank.ledger.give_back(share);
     }
@@ -314,15 +352,40 @@ pub(super) fn tell_first_bank(bank: &mut Bank, id: JobId) {
     if bank.id == BankId::FIRST || bank.has_parted_with_tables() {
         return;
     }
-    let stand_in = (job.may_rewind() && protection.has_backup).then(|| {
+    let name = job.name().into();
+    if !job.may_rewind() {
+        if protection.has_stand_in {
+            Message::Withdraw(name, id).send(bank, BankId::FIRST);
+        }
+        return;
+    }
+    let stand_in = protection.has_backup.then(|| {
         let mut protection = Protection { understudy: None, ..protection.clone() };
         protection.former.push(id);
         let record = job.record(bank.clock.now_ms());
         StandIn { record: records::Job { counters: BTreeMap::new(), ..record }, protection }.into()
     });
-    let item = Item::StandIn(job.name().into(), stand_in);
-    bank.channels.with(BankId::FIRST).push(Lane::Credit, &item);
-    bank.channels.is_credit_urgent = true;
+    bank.jobs.protection_mut(id).expect("it was just seen").has_stand_in |= stand_in.is_some();
+    Message::StandIn(name, stand_in).send(bank, BankId::FIRST);
+}
+
+/// Whether the first bank might still bring a job back, if this bank were written off.
+pub(super) fn has_stand_in(bank: &Bank, id: JobId) -> bool {
+    bank.jobs.get(id).and_then(Job::protection).is_some_and(|it| it.has_stand_in)
+}
+
+/// A job has come to the first bank from its home, which retires.
+pub(super) fn adopt(bank: &mut Bank, id: JobId) {
+    if let Some(job) = bank.jobs.get(id).filter(|_| has_stand_in(bank, id)) {
+        bank.stand_ins.hear(id.home(), job.name().into(), None);
+        note_withdrawal(bank, id);
+    }
+}
+
+fn note_withdrawal(bank: &mut Bank, id: JobId) {
+    if bank.jobs.protection_mut(id).is_some_and(|it| std::mem::take(&mut it.has_stand_in)) {
+        bank.jobs.announcement(id).into_iter().for_each(|it| bank.events.push(it));
+    }
 }
 
 fn dismiss_understudy(bank: &mut Bank, id: JobId) {

@@ -248,6 +248,13 @@ impl Leader {
             Query::JobNamed(name) => {
                 Answer::Jobs(jobs.named(name).and_then(status).into_iter().collect())
             }
+            &Query::Job { job, wait: true }
+            | &Query::Outputs { job, .. }
+            | &Query::Lemmas { job, .. }
+                if jobs.get(jobs.current(job)).is_some_and(|it| it.is_unconfirmed()) =>
+            {
+                Answer::Refused(Refusal::Unconfirmed(jobs.current(job)))
+            }
             Query::Job { job, wait: true } | Query::Attend(job)
                 if jobs.is_awaited(jobs.current(*job)) =>
             {

@@ -1,5 +1,6 @@
 //! Jobs that are backed up, and go back to their backups by themselves.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::time::Duration;
 
@@ -131,12 +132,94 @@ fn a_job_is_not_done_with_a_result_whose_table_is_lost() {
     gate.open();
     let _new = machines(&turn, &up, "new");
     assert_eq!(done(&job).rewinds, 1);
+    within(30, "the lost stretch has no table left", || total(&client, |it| it.tables_live) == 1);
     let table: allback::TableRef = job.results().next().unwrap().unwrap();
     assert_eq!(*client.map(&table).unwrap(), pattern(3000));
 }
 
 #[test]
-fn a_write_off_sends_jobs_back_whichever_bank_was_their_home() {
+fn a_plain_wait_finds_the_tables_of_a_job_whose_client_is_dead_and_is_not_told_done_without_them() {
+    let turn = Turn::take();
+    let up = banks_alone(&turn, 2);
+    let (client, keeper, spot) = (up.client(), up.client(), machines(&turn, &up, "spot"));
+    let backups = |name: &str| Backups::new(turn.path(name), HOUR).rewind_after(Duration::ZERO);
+    let [(whole, first), (holed, second)] = ["whole", "holed"].map(|name| {
+        let gate = Gate::new(&turn, &format!("{name}-gate"));
+        let task = Do::All(vec![Do::Put { len: 3000 }, Do::Spawn(Do::Wait(gate.clone()).into())]);
+        keeper.with_backups(backups(name)).submit(name, &task).unwrap();
+        let job = client.job(name).unwrap();
+        eventually("the first task has counted", || job.status().unwrap().tally.finished == 1);
+        (job, gate)
+    });
+    keeper.leave();
+    let is_told = |kind| client.status().unwrap().waits.iter().any(|it| it.kind() == kind);
+
+    first.open();
+    eventually("the status asks for a client", || is_told("confirmation"));
+    let mut plain = Process::capture(&mut up.command("wait whole --json"));
+    within(5, "it has its verdict", || !plain.is_running());
+    assert_eq!((plain.finish().json_lines(0).len(), done(&whole).rewinds), (2, 0));
+
+    drop(spot);
+    second.open();
+    let _new = machines(&turn, &up, "new");
+    let mut plain = Process::capture(&mut up.command("wait holed --json"));
+    within(60, "the status names the table", || is_told("copy"));
+    assert!(plain.is_running());
+    holed.protect(backups("holed")).unwrap();
+    assert_eq!(plain.finish().json_lines(0).pop().unwrap()["rewinds"], 1);
+    let table: allback::TableRef = holed.results().next().unwrap().unwrap();
+    assert_eq!(*client.map(&table).unwrap(), pattern(3000));
+}
+
+#[test]
+fn jobs_whose_disks_are_written_off_go_back_rather_than_fail_or_park() {
+    let turn = Turn::take();
+    let up = banks_alone(&turn, 2);
+    let (client, spot) = (up.client(), machines(&turn, &up, "spot"));
+    let (gate, later) = (Gate::new(&turn, "gate"), Gate::new(&turn, "later"));
+    let wait = || Do::Spawn(Do::Wait(gate.clone()).into());
+    let read =
+        |len| Do::All(vec![Do::Wait(gate.clone()), Do::Read(client.put(pattern(len)).unwrap())]);
+    let submit = |client: &Client, name: &str, task: Do| {
+        let backups = Backups::new(turn.path(name), HOUR).rewind_after(HOUR);
+        client.with_backups(backups).submit(name, &task).unwrap()
+    };
+    let reader = submit(&client, "reader", read(3000));
+    let parker = submit(&client.parking_failures(), "parker", read(4000));
+    let emitter = submit(&client, "emitter", Do::All(vec![Do::Put { len: 5000 }, wait()]));
+    eventually("each has a backup", || [&reader, &parker].into_iter().all(has_backup));
+    eventually("the table is emitted", || emitter.status().unwrap().tally.finished == 1);
+    drop(spot);
+    gate.open();
+    let (_new, mut disks) = (machines(&turn, &up, "new"), BTreeSet::new());
+    for job in [&reader, &parker, &emitter] {
+        within(60, "the status names the job's table", || {
+            let own = client.waits(job.id()).unwrap().into_iter();
+            own.filter(|it| it.account == Some(job.id())).any(|wait| {
+                let Need::Copy(_, named) = wait.need else { return false };
+                disks.extend(named.iter().map(ToString::to_string));
+                true
+            })
+        });
+    }
+    let faulty = submit(&client, "faulty", Do::All(vec![Do::Wait(later.clone()), Do::Fail]));
+    later.first_arrival();
+    up.run(&format!("write-off disks {} --json", Vec::from_iter(disks).join(" "))).json();
+    later.open();
+
+    for (job, len) in [(&reader, 3000), (&parker, 4000)] {
+        let status = done(job);
+        assert_eq!((status.rewinds, status.counters["bytes"]), (1, len));
+    }
+    assert_eq!(done(&emitter).rewinds, 1);
+    let table: allback::TableRef = emitter.results().next().unwrap().unwrap();
+    assert_eq!(*client.map(&table).unwrap(), pattern(5000));
+    assert!(!failure(&faulty).contains("written off"), "a task's own fault still ends its job");
+}
+
+#[test]
+fn a_write_off_sends_back_the_jobs_that_have_lost_work_or_their_home_and_no_other() {
     let turn = Turn::take();
     let up = Up::with_test_tasks(&turn, "--banks 3 --workers 3 --slots 8");
     let (client, gate) = (up.client(), Gate::new(&turn, "gate"));
@@ -144,16 +227,24 @@ fn a_write_off_sends_jobs_back_whichever_bank_was_their_home() {
         let names = (0..).map(|n| format!("{prefix}{n}"));
         names.into_iter().find(|it| client.home_of(it).unwrap().0 == bank).unwrap()
     };
-    let task = Do::All(vec![Do::Wait(gate.clone()), leaves(3)]);
+    let last = |gate: &Gate| Do::All(vec![Do::Wait(gate.clone()), leaves(3)]);
     let backups = |name: &str| Backups::new(turn.path(name), HOUR);
     let keeper = up.client();
-    let names = [name_at(1, "spared"), name_at(2, "homeless"), name_at(2, "unwanted")];
-    let [spared, homeless, unwanted] = names.map(|name| {
+    let submit = |name: String, task: Do| {
         keeper.with_backups(backups(&name)).submit(&name, &task).unwrap();
         let job = client.job(&name).unwrap();
         eventually("there is a backup", || has_backup(&job));
         job
-    });
+    };
+    let own_gate = Gate::new(&turn, "own");
+    let spared = submit(name_at(1, "spared"), last(&own_gate));
+    own_gate.first_arrival();
+    let homeless = submit(name_at(2, "homeless"), last(&gate));
+    let unwanted = submit(name_at(2, "unwanted"), last(&gate));
+    let everywhere = (0..60).map(|key| Do::Keyed(key, Do::Wait(gate.clone()).into()));
+    let all = everywhere.chain([Do::Spawn(last(&gate).into())]);
+    let hurt = submit(name_at(1, "hurt"), Do::All(all.collect()));
+    eventually("it is at all banks", || hurt.status().unwrap().tally.finished == 1);
     keeper.leave();
     let watched = up.client().job(homeless.name()).unwrap();
     let plain = std::thread::spawn(move || numbers(&watched));
@@ -163,18 +254,20 @@ fn a_write_off_sends_jobs_back_whichever_bank_was_their_home() {
     assert_eq!(up.run("write-off bank 2 --json").json()["stage"], "written_off");
     lost.iter().for_each(|&pid| signal(pid, libc::SIGCONT));
     gate.open();
+    own_gate.open();
 
-    for job in [&spared, &homeless, &unwanted] {
+    assert_eq!((done(&spared).rewinds, numbers(&spared)), (0, Vec::from_iter(8..16)));
+    for job in [&hurt, &homeless, &unwanted] {
         assert_eq!(client.job(job.name()).unwrap().status().unwrap().verdict, None);
         assert!(job.status().unwrap().protection.unwrap().is_stranded);
         assert!(client.waits(job.id()).unwrap().iter().any(|it| it.need == Need::Rewind));
         assert!(matches!(job.delete(), Err(Error::Refused(Refusal::StillRunning))));
     }
     unwanted.cancel().unwrap();
-    for job in [&spared, &homeless, &unwanted] {
+    for job in [&hurt, &homeless, &unwanted] {
         job.protect(backups(job.name())).unwrap();
     }
-    for job in [&spared, &homeless] {
+    for job in [&hurt, &homeless] {
         assert_eq!((done(job).rewinds, numbers(job)), (1, Vec::from_iter(8..16)));
     }
     assert_eq!(plain.join().unwrap(), Vec::from_iter(8..16));

@@ -45,10 +45,9 @@ pub enum Order {
     BackedUp(JobId, u64),
     /// Says why a backup or a rewind has failed, for `status` to show.
     Trouble(JobId, String),
-    /// Says that a client is looking for the tables of an [unconfirmed](crate::status::Protection::is_unconfirmed) job.
-    /// Without that, the job gets its verdict after [`GIVE_UP_MS`].
-    Confirming(JobId),
-    /// Says that each of them has a live copy.
+    /// Says that the job has a table which was written off, so that it must go back.
+    Lost(JobId),
+    /// Says that each table of an [unconfirmed](crate::status::Protection::is_unconfirmed) job's results has a live copy.
     Confirm(JobId),
 }
 
@@ -117,7 +116,7 @@ impl Order {
             | Order::Abandon(job)
             | Order::Protect(job)
             | Order::BackedUp(job, _)
-            | Order::Confirming(job)
+            | Order::Lost(job)
             | Order::Confirm(job)
             | Order::Trouble(job, _) => Matter::Jobs(job.home()),
         }
@@ -128,7 +127,7 @@ impl Order {
             Order::Look(head) | Order::Begin(head) => head.job.first_task.payload.len(),
             Order::Add(_, parcel) => parcel.bytes(),
             Order::Ask(_) | Order::Finish(..) | Order::Abandon(_) => 0,
-            Order::Protect(_) | Order::BackedUp(..) | Order::Confirming(_) | Order::Confirm(_) => 0,
+            Order::Protect(_) | Order::BackedUp(..) | Order::Lost(_) | Order::Confirm(_) => 0,
             Order::Trouble(_, trouble) => trouble.len(),
         }
     }

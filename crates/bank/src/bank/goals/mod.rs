@@ -17,7 +17,6 @@ use allback_protocol::limits::Limit;
 use allback_protocol::mark::Mark;
 use allback_protocol::membership::Removal;
 use allback_protocol::message::Lane;
-use allback_protocol::status::Verdict;
 use allback_protocol::task::Place;
 use allback_protocol::{BankId, JobId};
 
@@ -149,7 +148,7 @@ impl Bank {
                 let reason = format!(
                     "the keys of its goals were lost with bank {lost}, which was written off"
                 );
-                self.end_early(job, Verdict::Failed { reason });
+                super::rewind::lose(self, job, reason);
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use allback_protocol::WorkerId;
 use allback_protocol::message::BankInfo;
+use allback_protocol::status::Verdict;
 use allback_protocol::task::Kind;
 
 use super::*;

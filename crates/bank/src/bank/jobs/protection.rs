@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use allback_credit::Share;
 use allback_protocol::goal::GoalKey;
+use allback_protocol::membership::Membership;
 use allback_protocol::status::{self, EventKind, Verdict};
 use allback_protocol::suspension::records;
 use allback_protocol::{JobId, TableId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::{Job, Jobs, Phase};
+use crate::Bank;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(in crate::bank) struct Protection {
@@ -26,6 +28,26 @@ pub(in crate::bank) struct Protection {
     pub understudy: Option<JobId>,
     /// Why the last backup or rewind failed, unless one has succeeded since.
     pub trouble: Option<String>,
+    /// Whether the first bank may have a stand-in for it. Its verdict is hidden meanwhile.
+    #[serde(default)]
+    pub has_stand_in: bool,
+    #[serde(default)]
+    pub began_in: WriteOffs,
+}
+
+/// How far the cluster's write-offs had come at some time.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(in crate::bank) struct WriteOffs {
+    banks: usize,
+    /// That of the membership, by which those of disks and tables are dated.
+    version: u64,
+}
+
+impl WriteOffs {
+    pub fn is_before_a_write_off(self, now: &Membership) -> bool {
+        let mut versions = now.written_off_in.values().chain(now.tables_written_off_in.values());
+        now.losses() > self.banks || versions.any(|&it| it > self.version)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,11 +72,20 @@ pub(super) struct Protected {
 }
 
 impl Protection {
-    /// One whose era begins at this `position` of the job's home.
-    pub fn new(job: JobId, position: u64) -> Protection {
-        let (first_copy, has_backup, former, understudy, trouble) = Default::default();
-        let era = GoalKey::of(&codec::encode(&(job, position))).low;
-        Protection { era, first_copy, has_backup, former, role: Role::Leading, understudy, trouble }
+    /// One whose era begins now, at the job's `home`.
+    pub fn new(job: JobId, home: &Bank) -> Protection {
+        let membership = home.directory.membership();
+        Protection {
+            era: GoalKey::of(&codec::encode(&(job, home.position))).low,
+            first_copy: None,
+            has_backup: false,
+            former: Vec::new(),
+            role: Role::Leading,
+            understudy: None,
+            trouble: None,
+            has_stand_in: false,
+            began_in: WriteOffs { banks: membership.losses(), version: membership.version },
+        }
     }
 
     pub(super) fn status(&self) -> status::Protection {
@@ -104,12 +135,18 @@ impl Job {
 
     /// The verdict that clients are told.
     pub fn shown_verdict(&self) -> Option<&Verdict> {
-        self.verdict().filter(|_| self.role() == Role::Leading)
+        let is_final = |it: &Protection| it.role == Role::Leading && !it.has_stand_in;
+        self.verdict().filter(|_| self.protection().is_none_or(is_final))
     }
 
     /// Whether a rewind could still take results back, so that none may be read.
     pub fn withholds_results(&self) -> bool {
         self.protection.is_some() && self.shown_verdict().is_none()
+    }
+
+    /// Whether its verdict waits for a client to find the tables of its results.
+    pub fn is_unconfirmed(&self) -> bool {
+        self.role() == Role::Unconfirmed
     }
 
     /// Whether it has ended or is ending, and clients are not told since it may yet go back.
@@ -173,14 +210,20 @@ impl Jobs {
 
     /// Gives an `understudy` the name, the ids and the protection of the job that it was built for.
     pub(in crate::bank) fn swap(&mut self, old: JobId, understudy: JobId) {
+        let began_in = self.protection_mut(understudy).expect("it was cast").began_in;
         let job = self.by_id.get_mut(&old).expect("an understudy ends with its job");
         let protection = job.protection.as_mut().expect("it has an understudy");
         let mut former = std::mem::take(&mut protection.former);
         former.push(old);
         (protection.understudy, protection.trouble) = (None, None);
-        let new =
-            Protection { former, role: Role::Leading, has_backup: true, ..(**protection).clone() };
-        protection.role = Role::Replaced;
+        let new = Protection {
+            former,
+            role: Role::Leading,
+            has_backup: true,
+            began_in,
+            ..(**protection).clone()
+        };
+        (protection.role, protection.has_stand_in) = (Role::Replaced, false);
         self.by_name.insert(job.name.clone(), understudy);
         job.patience_ms.inspect(|&ms| self.set_patience(understudy, ms));
         self.protect(understudy, new);
@@ -198,7 +241,13 @@ impl Jobs {
         {
             *fate = verdict;
         }
-        let verdict = job.verdict()?.clone();
+        self.announcement(id)
+    }
+
+    /// The event that tells of a job's verdict, if clients may know that.
+    pub(in crate::bank) fn announcement(&self, id: JobId) -> Option<EventKind> {
+        let job = self.get(id)?;
+        let verdict = job.shown_verdict()?.clone();
         Some(EventKind::Verdict { job: id, name: job.name.clone(), verdict })
     }
 }

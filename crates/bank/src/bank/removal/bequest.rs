@@ -10,7 +10,6 @@ use allback_credit::Share;
 use allback_protocol::limits::{PAGE_BYTES, result_bytes};
 use allback_protocol::membership::Removal;
 use allback_protocol::names::Name;
-use allback_protocol::status::Verdict;
 use allback_protocol::task::Output;
 use allback_protocol::{BankId, JobId, codec};
 use serde::{Deserialize, Serialize};
@@ -217,7 +216,7 @@ pub(super) fn accept_record(bank: &mut Bank, id: JobId, Record { job, age_ms }: 
     bank.jobs.make_room(id, &bank.rules);
     bank.jobs.start_clock(id, bank.clock.now_ms(), age_ms);
     crate::bank::settings::adopt(bank, id);
-    crate::bank::rewind::await_confirmation(bank, id);
+    crate::bank::rewind::adopt(bank, id);
 }
 
 /// At the first bank, which answers for the names and jobs of `from` after this.
@@ -236,6 +235,6 @@ pub(super) fn inherit(bank: &mut Bank, from: BankId, stage: Removal) {
     let arrived = bank.jobs.from(Some(JobId::new(from, 0))).map(|(job, _)| job);
     for job in Vec::from_iter(arrived.take_while(|job| job.home() == from)) {
         let reason = format!("its home was lost with bank {from}, which was written off");
-        bank.end_early(job, Verdict::Failed { reason });
+        crate::bank::rewind::lose(bank, job, reason);
     }
 }

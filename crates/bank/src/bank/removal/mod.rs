@@ -276,7 +276,7 @@ impl Bank {
         let tables = membership.tables_written_off_in.iter().filter(|it| *it.1 > before.version);
         self.catalog.write_off(new.map(|(&disk, _)| disk), &tables.map(|(&it, _)| it).collect());
         if membership.losses() > before.losses() {
-            super::rewind::strand_all(self);
+            super::rewind::note_lost_bank(self);
         }
         for (&bank, &stage) in &membership.removals {
             let is_anew =
@@ -356,6 +356,8 @@ impl Bank {
                 Item::Pause(_) | Item::Dropping(_) => {}
                 // Every bank says all of that anew after a removal.
                 Item::Settings(..) => {}
+                // A job loses its stand-in as it arrives at the first bank.
+                Item::Rewind(_) => {}
                 // The removal has ended its cut.
                 Item::Suspension(..) => {}
                 Item::Payload(.., PayloadMessage::Forget) => {}

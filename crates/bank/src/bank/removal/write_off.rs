@@ -15,7 +15,7 @@ use allback_credit::{Loss, Surplus};
 use allback_protocol::BankId;
 use allback_protocol::membership::Removal;
 use allback_protocol::message::Lane;
-use allback_protocol::status::{EventKind, Verdict};
+use allback_protocol::status::EventKind;
 
 use super::RemovalMessage;
 use super::recounter::Recounter;
@@ -110,7 +110,7 @@ impl Bank {
         let banks = banks.iter().map(BankId::to_string).collect::<Vec<_>>().join(" or ");
         let reason = format!("some of its work was lost with bank {banks}, which was written off");
         if self.jobs.contains(account) {
-            self.end_early(account, Verdict::Failed { reason });
+            crate::bank::rewind::lose(self, account, reason);
         } else if self.scopes.contains(account) {
             let failure = self.scopes.change(&mut self.parts, account, |all| {
                 all.fail(account, reason, &mut self.ledger)

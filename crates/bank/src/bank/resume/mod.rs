@@ -46,8 +46,7 @@ pub(crate) struct Loads {
     ending: BTreeSet<JobId>,
     #[serde(default)]
     pub embargoes: Embargoes,
-    /// The protected jobs that wait for a client, each at most until this time: for their first backup, or for its word
-    /// that their tables are there.
+    /// The protected jobs that wait for a client, to make their first backup, each at most until this time.
     #[serde(default)]
     held: BTreeMap<JobId, u64>,
 }
@@ -168,8 +167,8 @@ pub(super) fn serve(
         Order::Protect(job) => rewind::protect(bank, job),
         Order::BackedUp(job, era) => Ok(rewind::note_backup(bank, job, era)),
         Order::Trouble(job, trouble) => Ok(rewind::note_trouble(bank, job, &trouble)),
-        Order::Confirming(job) => {
-            rewind::await_confirmation(bank, job);
+        Order::Lost(job) => {
+            rewind::strand(bank, job);
             Ok(Progress::Whole(job))
         }
         Order::Confirm(job) => {
@@ -232,8 +231,7 @@ pub(super) fn note_new_program(bank: &mut Bank, job: JobId) {
 
 /// Fails the jobs whose clients are gone. Nothing else would give them a verdict. Protected jobs just go on.
 pub(super) fn give_up_silent(bank: &mut Bank) {
-    let lapsed = bank.loads.held.extract_if(.., |_, until_ms| *until_ms <= bank.clock.now_ms());
-    Vec::from_iter(lapsed).into_iter().for_each(|(job, _)| rewind::confirm(bank, job));
+    bank.loads.held.retain(|_, until_ms| *until_ms > bank.clock.now_ms());
     while let Some((_, job)) = bank.loads.first_due().filter(|it| it.0 <= bank.clock.now_ms()) {
         bank.end_early(job, cut_short());
         bank.loads.end(job);
@@ -273,7 +271,8 @@ fn look(bank: &Bank, head: &Head) -> Result<Progress, Refusal> {
         && is_same_program
         && options.fit_owner(&job.settings.owner)
         && job.has_backup(*copy, record);
-    let replace = Ok(if job.verdict().is_some() { Progress::Absent } else { Progress::Waiting });
+    let replace =
+        Ok(if job.shown_verdict().is_some() { Progress::Absent } else { Progress::Waiting });
     match progress_of(bank, id) {
         _ if job.is_suspended() => job.check_successor(record).and(replace),
         Ok(Progress::Ended(_)) => replace,
