@@ -74,7 +74,11 @@ A welcome counts as contact, since the lost bank hears it even if nothing more c
 Now each leader goes by its own clock, and misses a bank until that has answered it. So after an election, calls about jobs wait for one round trip to the first bank, or to all the others.
 
 The simulator's storms have the whole wait in one seed of five, and none in the others or in the older stories. Most are over within 12 s, and would otherwise never strike the end of a recount.
-The tests are `a_bank_that_heard_its_witness_again_…` in `sim/tests/removals.rs`, and the check's `lease-glimpse`.
+The tests are `a_bank_that_heard_its_witness_again_…` in `sim/tests/removals.rs`, and the check's `lease-glimpse`, in which the old build confirmed two submits and two verdicts after the command had returned.
+In `lease-crashes` the command still returned after 19 s, of which the recount took 0.1 s.
+
+**That run failed P1, and the judge was wrong.** A submit was still open at the cut. The lost bank had finished that job, and announced `done` to the watcher. After the write-off the same call made the job anew at the first bank,
+and the judge held the second job's runs against the first one's verdict. It now leaves out what a lost bank announced of a job that another home confirmed only afterwards, and after the order. The same record then passes.
 
 **A replica's server goes by `CLOCK_BOOTTIME`.** We had argued that a suspended machine looks just like an outage of the first bank. That was wrong, since only `CLOCK_MONOTONIC` leaves a suspend out.
 With that clock held back by a preloaded library, a bank that was written off meanwhile gave a lost job's verdict.

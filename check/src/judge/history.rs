@@ -125,6 +125,7 @@ impl<'a> History<'a> {
             blind_bank: None,
         };
         lines.iter().for_each(|line| history.add(line));
+        history.forget_lost_namesakes();
         for run in history.counted.iter().filter_map(|run| history.runs.get(run)) {
             let until = history.live_until.entry(run.worker).or_default();
             *until = run.until.max(*until);
@@ -254,6 +255,22 @@ impl<'a> History<'a> {
                 }
             }
             _ => {}
+        }
+    }
+
+    /// A submit that is still open when its home is cut off makes the job anew at another. What the lost bank
+    /// announced was the verdict of the first, which no client ever had.
+    fn forget_lost_namesakes(&mut self) {
+        let Some(lost) = self.write_off else { return };
+        for line in self.lines {
+            if let Entry::Event { bank, event: Event::Verdict { name, .. }, .. } = &line.entry
+                && let Some(job) = job_number(name).and_then(|it| self.jobs.get_mut(&it))
+                && *bank == lost.bank
+                && job.home != lost.bank
+                && job.confirmed.is_some_and(|at| line.at.max(lost.from) < at)
+            {
+                job.announcements.retain(|&(at, _)| at != line.at);
+            }
         }
     }
 

@@ -443,6 +443,21 @@ fn a_job_or_pin_is_gone_unless_its_home_was_written_off_before() {
 }
 
 #[test]
+fn done_before_a_task_ends_unless_a_lost_bank_said_it_of_a_submit_that_was_repeated() {
+    let early = |bank, from| {
+        let event = Event::Verdict { name: "check-1".into(), verdict: Verdict::Done };
+        Record::sound()
+            .and(90, Entry::Event { bank, seq: 1, event })
+            .and(95, Entry::WrittenOff { bank: 2, from })
+            .and(99, Entry::Submitted { job: 1 })
+    };
+    assert_eq!(early(2, 92_000).broken(), []);
+    assert_eq!(early(1, 92_000).broken(), [P1]);
+    assert_eq!(early(2, 99_500).broken(), [P1]);
+    assert_eq!(early(2, 92_000).and(99, Entry::Named { job: 1, id: "2.5".into() }).broken(), [P1]);
+}
+
+#[test]
 fn a_bank_confirms_or_runs_on_after_its_write_off() {
     let returned = |code| Entry::Returned { exits: vec![("r".into(), code)] };
     let written_off = || Record::sound().and(850, Entry::WrittenOff { bank: 2, from: 810_000 });
