@@ -79,6 +79,10 @@ impl Fleet for Cluster {
         Ok(Box::new(LocalMachine { supervisor, _disk: Disk(node.dir) }))
     }
 
+    fn fresh_place(&self) -> PathBuf {
+        self.dir.join(format!("backups-{:08x}", fastrand::u32(..)))
+    }
+
     fn replicas(&self) -> usize {
         self.count(Role::Bank)
     }

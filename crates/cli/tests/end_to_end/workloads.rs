@@ -96,6 +96,12 @@ fn small_jobs_and_a_flood_give_their_answers_beside_a_search_while_machines_come
 }
 
 #[test]
+fn a_search_that_is_backed_up_outlasts_a_third_of_its_machines_without_notice() {
+    let report = weather("loss");
+    assert!(report["machines_gone"] == 2 && report["rewinds"].is_u64(), "{report}");
+}
+
+#[test]
 fn calm_weather_takes_no_less_than_its_bound() {
     let report = weather("calm");
     assert!((3.5..4.5).contains(&number(&report, "bound_seconds")), "{report}");

@@ -227,9 +227,11 @@ impl<'a> Bench<'a> {
         Ok(Some(job))
     }
 
-    /// Has the next job be backed up, if the `flags` ask for that. Each job needs a place of its own.
-    pub(crate) fn back_up(&mut self, flags: &allback::BackupFlags) {
-        self.client = flags.apply(self.client.clone());
+    /// Has the next job be backed up, if there are `backups`. Each job needs a place of its own.
+    pub(crate) fn back_up(&mut self, backups: Option<allback::Backups>) {
+        if let Some(backups) = backups {
+            self.client = self.client.with_backups(backups);
+        }
     }
 
     /// Has the next job move to another cluster `after` so long. Gives the client and the fleet of that.

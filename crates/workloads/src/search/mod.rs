@@ -81,7 +81,7 @@ impl Search {
 
         let walked = tree.answer(tree.root(self.tasks, tables));
         let expected = Answer { results: self.needle.into(), ..walked };
-        bench.back_up(&self.backups);
+        bench.back_up(self.backups.backups());
         let job = bench.run_job(&Start { plan, tasks: self.tasks, tables }, expected)?;
         let proofs = job.results::<Proof>().collect::<Result<Vec<_>, _>>()?;
         bench.figure("proofs", proofs.len());

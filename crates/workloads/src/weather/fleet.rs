@@ -26,6 +26,8 @@ pub trait Fleet: Send + Sync {
     fn slots(&self) -> u32;
     /// Starts one, with a folder and a cache of its own.
     fn start(&self, spec: MachineSpec) -> io::Result<Box<dyn Machine>>;
+    /// Names a folder for one job's backups, which outlasts the machines.
+    fn fresh_place(&self) -> PathBuf;
     /// How many replicas its banks have together.
     fn replicas(&self) -> usize;
     /// Gives notice to one of the first of those, and starts a spare at a new address. The old one is killed, and
@@ -70,6 +72,7 @@ pub struct Storm {
     /// The last to come is first.
     coming: Vec<Stay>,
     present: Vec<Present>,
+    loss_at: Option<f64>,
     /// When each replica that is still there gets notice.
     replicas: Vec<(usize, f64)>,
     replacements: Vec<JoinHandle<io::Result<bool>>>,
@@ -114,8 +117,18 @@ impl Storm {
         let replicas = (0..fleet.replicas()).zip(forecast.replica_notices()).collect();
         let (fleet, (present, replacements, started, aftermath)) =
             (fleet.into(), Default::default());
-        let mut storm =
-            Storm { fleet, successor, coming, present, replicas, replacements, started, aftermath };
+        let loss_at = forecast.loss_at;
+        let mut storm = Storm {
+            fleet,
+            successor,
+            coming,
+            present,
+            loss_at,
+            replicas,
+            replacements,
+            started,
+            aftermath,
+        };
         storm.advance(0.0)?;
         Ok(storm)
     }
@@ -141,6 +154,15 @@ impl Storm {
 
     fn advance(&mut self, now: f64) -> io::Result<()> {
         let Storm { present, coming, aftermath, .. } = self;
+        if let Some(at) = self.loss_at.take_if(|at| *at <= now) {
+            // One after another, the first one's tables could be repaired before the last had gone.
+            thread::scope(|scope| {
+                for lost in present.extract_if(.., |it| it.stay.time.end == at) {
+                    aftermath.gone += 1;
+                    scope.spawn(move || drop(lost));
+                }
+            });
+        }
         present.retain_mut(|it| {
             if it.machine.memory() <= TASK_MEMORY + WORKER_MEMORY {
                 it.last_within_memory = Instant::now();

@@ -17,6 +17,8 @@ pub struct Forecast {
     pub hog: Option<f64>,
     /// When every machine gets notice, and those of another cluster start.
     pub move_at: Option<f64>,
+    /// When a third of the machines go without notice.
+    pub loss_at: Option<f64>,
     /// The dice for the notices of replicas, and the seconds of the search.
     replicas: Option<(Rng, f64)>,
 }
@@ -101,13 +103,17 @@ impl Forecast {
             let pool = departures.iter_mut().skip(dice.usize(..ZONES)).step_by(ZONES);
             pool.for_each(|place| place.push(departure));
         }
-        if let Some(dice) = &mut dice(Kind::Notice) {
+        let mut replace_a_third = |kind, has_notice| {
+            let dice = &mut dice(kind)?;
             let at = span * between(dice, 0.2..0.8);
             for place in dice.choose_multiple(0..places, places / 3) {
                 let replaced_at = at + dice.f64();
-                departures[place].push(Departure { at, has_notice: true, replaced_at });
+                departures[place].push(Departure { at, has_notice, replaced_at });
             }
-        }
+            Some(at)
+        };
+        replace_a_third(Kind::Notice, true);
+        let loss_at = replace_a_third(Kind::Loss, false);
 
         let mut health = Vec::new();
         for (kind, sick, one_in) in
@@ -130,6 +136,7 @@ impl Forecast {
             }),
             hog: dice(Kind::Hog).as_mut().map(|dice| span * between(dice, 0.1..0.5)),
             move_at: None,
+            loss_at,
             replicas: dice(Kind::Replicas).map(|dice| (dice, span)),
         }
     }
@@ -198,6 +205,7 @@ mod tests {
             outage: Some(7.0..8.0),
             hog: None,
             move_at: None,
+            loss_at: None,
             replicas: None,
         };
         for (work, time) in [(4.0, 2.0), (8.0, 6.0), (12.0, 9.0)] {

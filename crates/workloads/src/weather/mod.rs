@@ -8,8 +8,8 @@ mod tasks;
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
-use allback::Client;
 use allback::status::Verdict;
+use allback::{Backups, Client};
 use clap::ValueEnum;
 use fastrand::Rng;
 
@@ -29,7 +29,7 @@ const PATIENCE: f64 = 8.0;
 /// The size of a `weather`, and what befalls its machines.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Weather {
-    /// What befalls the fleet [default: all of it]
+    /// What befalls the fleet [default: all but loss]
     #[arg(long, value_name = "KIND,...", value_delimiter = ',')]
     pub kinds: Vec<Kind>,
     /// How many machines there are at a time. Each has --slots, or 8
@@ -76,12 +76,17 @@ pub enum Kind {
     Replicas,
     /// Small jobs of many owners arrive meanwhile, and one owner sends a flood
     Jobs,
+    /// A random third goes at once without notice, and is replaced. The search is backed up, and rewinds
+    Loss,
 }
 
 impl Weather {
     pub(crate) fn run(&self, bench: &mut Bench) -> Result<(), BenchError> {
         let no_fleet = BenchError::Size("weather starts its own machines, and cannot --join");
         let fleet = bench.fleet().ok_or(no_fleet)?;
+        if self.has(Kind::Loss) && self.has(Kind::Move) {
+            return Err(BenchError::Size("the kinds loss and move do not go together"));
+        }
         let slots = u64::from(fleet.slots());
         let forecast = Forecast::draw(self, bench.seed());
         let tasks = slots * u64::from(self.machines) * u64::from(self.seconds) * 1000
@@ -108,6 +113,11 @@ impl Weather {
         let successor = forecast.move_at.map(|at| bench.plan_move(Duration::from_secs_f64(at)));
         let (client, successor) = successor.transpose()?.unzip();
         let client = client.unwrap_or(bench.client().clone());
+        if self.has(Kind::Loss) {
+            let tenth = Duration::from_secs(self.seconds.into()) / 10;
+            let wait = tenth.min(Backups::REWIND_AFTER);
+            bench.back_up(Some(Backups::new(fleet.fresh_place(), tenth).rewind_after(wait)));
+        }
         let storm = Storm::gather(fleet, successor, &forecast)?;
         bench.wait_for_workers(self.machines.into())?;
         let (began, date) = (Instant::now(), SystemTime::now());
@@ -140,8 +150,10 @@ impl Weather {
         }
         let aftermath = storm.end()?;
         bench.keep(aftermath.machines);
-        if job.is_none() {
-            bench.gave_up(patience);
+        match job {
+            None => bench.gave_up(patience),
+            Some(job) if self.has(Kind::Loss) => bench.figure("rewinds", job.status()?.rewinds),
+            Some(_) => {}
         }
         let by_slots = forecast.time_for(work.as_secs_f64() / slots as f64);
         let bound = by_slots.max(walk.longest_path.as_secs_f64()).max(earliest_end);
@@ -161,7 +173,8 @@ impl Weather {
     }
 
     fn has(&self, kind: Kind) -> bool {
-        self.kinds.is_empty() || self.kinds.contains(&kind)
+        // Backups would hide a table that another kind has lost.
+        self.kinds.contains(&kind) || self.kinds.is_empty() && kind != Kind::Loss
     }
 
     /// The second at which the run is given up.
