@@ -122,7 +122,9 @@ All the decisions follow by subject.
 - [Where table bytes live](table-storage.md): a checked copy in memory, not a mapped file.
 - [Saving and repairing tables](saving-tables.md): spares for slow copies, repair without a rate, and erasure coding against three copies.
 - [Workers that leave](leaving.md): a copy that can be read but does not count, and what exit code 0 promises.
-- [A disk's condition](disk-conditions.md): why a dead disk stops counting before its fence, and small tables get no grace.
+- [A disk's condition](disk-conditions.md): why a dead disk stops counting before its fence.
+- [No wait before a repair](repair-at-once.md): what the 10 s cost in tables, and saved in copies.
+- [Spot machines](spot-machines.md): a few that last, notice with full-size tables, a third gone at once, and writing off their disks.
 - [One judge of disks](one-judge.md) for exit code 0 and `drain --wait`, and why its reads are rationed.
 - [Losses beyond P7](beyond-p7.md): three machines at once, a notice that is too short, and one that is missed.
 - [Surplus copies](surplus-copies.md): a full disk deletes them, and how that races with a worker that leaves.

@@ -4,7 +4,7 @@
 
 | what was seen | with |
 |---|---|
-| A table's three machines went without notice within about 12 s, and the others were too starved to copy it between the last two. The [wait before a repair](disk-conditions.md) makes that likelier over 8 MiB. | Two runs at once of `allback bench weather --kinds churn,broken,slow,memory,hog --machines 18 --seed 9301` on four cores. |
+| A table's three machines went without notice within about 12 s, and the others were too starved to copy it between the last two. The [wait before a repair](repair-at-once.md), which is now gone, made that likelier over 8 MiB. | Two runs at once of `allback bench weather --kinds churn,broken,slow,memory,hog --machines 18 --seed 9301` on four cores. |
 | Its machines had notice, but were too starved to hand over before that ended. | Four unoptimised runs at once of `--kinds churn --seed 9403 --banks 4` on two cores, all four. |
 | A SIGTERM is [lost in a restart](bugs/notice-during-a-restart.md). | Found by reading. |
 

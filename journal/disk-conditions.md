@@ -9,7 +9,7 @@ In 34 starved runs of `bench weather` that lost tables, 35% of the tables' last 
 |---|---|---|---|
 | sound | yes | | yes |
 | silent | no | yes | yes |
-| hung up | no | by tables of over 8 MiB | yes |
+| hung up | no | [no longer](repair-at-once.md) | yes |
 | given up | no | no | no |
 
 ## Options

@@ -95,7 +95,7 @@ The task may have run on different machines, whose links differed by a factor of
 
 Each bank used to order 100 MB of repairs a second: 45 s of grace and then ten minutes for a tenth of a fleet that holds 200 GB. Any fixed rate is too slow
 for a large fleet and too fast for a small one. Now a disk takes part in one large repair at a time, which scales with the fleet and
-leaves a slow disk less to do. The grace fell to 10 s, which still covers a restart. What it costs is a fourth copy, until the table is freed, when a
+leaves a slow disk less to do. The grace fell to 10 s, which still covered a restart, and is [now gone](repair-at-once.md). What it costs is a fourth copy, until the table is freed, when a
 machine is back after longer than that.
 
 With 80 workers on 16 VMs running the customer's job, the two machines of one failure domain were killed. Of 73 tables and 19 GB, 33 lacked a copy,

@@ -48,7 +48,7 @@ We suspected the hand-over, and listed every disk ten times a second. All three 
 | 1.31 | 10.7, 12.7, 14.0 |
 
 After the first loss a repair waits 10 s, since the disk may be restarting. After the second it begins at the fence, which is too late here. Without the wait, the first two would probably have lived.
-But every restart would then copy all of a disk, so it stays for now. To skip it for small tables, or while other disks are failing to return, has not been tried.
+But every restart would then copy all of a disk, so it stayed until [both sides were measured](repair-at-once.md).
 There is no wait while a worker is leaving, and one that exits with 0 leaves no table short. One whose notice runs out, as many did here, is waited for like any other.
 
 **Notice does not help if it runs out.** Four unoptimised runs of `churn` with seed 9403 on two cores each lost over ten tables. The holders that had notice were all there for the whole 10 s. Some replacements had gone to machines that got notice soon after. Where the hand-over's time went was not measured.

@@ -9,4 +9,4 @@
 that reaches the grace. Its successor adds to that. They are durations, so no two clocks are compared. A term too short
 for one sweep (4 s) adds nothing.
 
-**Regression test.** `the_grace_runs_on_while_leaders_come_and_go` in `crates/catalog/tests/placer.rs`.
+**Regression test.** The grace is [now gone](../repair-at-once.md). `a_new_leader_repairs_as_soon_as_it_has_heard_of_all_disks` in `crates/catalog/tests/placer.rs`.

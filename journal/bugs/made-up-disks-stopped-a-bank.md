@@ -8,6 +8,6 @@
 
 **Fix.** Records add no absences beyond 16,384. A disk that is left out gets no grace, so its tables are merely repaired sooner.
 
-**Test.** `records_of_made_up_disks_leave_a_bequest_that_fits_in_an_entry`.
+**Since then** the grace [has gone](../repair-at-once.md), and with it that list and its test.
 
 **Cost.** None for a cluster with fewer absent disks.

@@ -8,6 +8,6 @@
 
 **Fix.** A table of up to 8 MiB is repaired as soon as a worker's link has closed. So is a larger one that has copies in only one other domain. See [the decision](../disk-conditions.md).
 
-**Test.** `a_small_table_is_repaired_as_soon_as_a_worker_has_hung_up_or_is_fenced`. The tests of the grace now use tables of 9 MB.
+**Test.** `a_table_is_repaired_as_soon_as_a_worker_has_hung_up_or_is_fenced`. Large tables [no longer wait either](../repair-at-once.md).
 
 **Cost.** A worker that crashes and comes back finds its small tables copied.

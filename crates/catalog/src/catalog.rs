@@ -19,8 +19,8 @@ pub struct Catalog {
     bytes: u64,
     /// How many of the records are reserved id.
     reserved_ids: usize,
-    /// For how long each absent disk has been waited for, so that a new leader can carry on.
-    pub(crate) absences: Vec<(DiskId, Time)>,
+    /// Nothing reads this. Stored states have it, and a field that is not known would keep them from opening.
+    absences: Vec<(DiskId, Time)>,
     /// The removed banks for whose tables this catalog answers too.
     inherited: BTreeSet<BankId>,
     /// Open accounts whose records were lost with their home.
@@ -55,8 +55,6 @@ pub enum Change {
     Found(DiskId, Vec<TableId>),
     /// This disk no longer has these tables.
     Lost(DiskId, Vec<TableId>),
-    /// These disks, and no others, have been without a live worker for so long.
-    Absent(Vec<(DiskId, Time)>),
     /// This worker is leaving, and its disk may go with it.
     Leaving(WorkerId),
     /// These leaving workers have gone.
@@ -114,7 +112,6 @@ impl Catalog {
                     disks.into_iter().for_each(|disk| record.add(disk));
                 }
             }
-            Change::Absent(absences) => self.absences = absences,
             Change::Leaving(worker) => _ = self.leaving.insert(worker),
             Change::Left(workers) => workers.iter().for_each(|it| _ = self.leaving.remove(it)),
             Change::Found(disk, tables) => {

@@ -1,10 +1,14 @@
 //! How many tables may be short of copies, between two looks at them all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use allback_protocol::WorkerId;
+use allback_protocol::tables::DiskId;
 
 use crate::disk_list::DiskList;
+
+/// More than a cluster has. But a record may name any disks, since a client is believed about its own tables.
+const MAX_LOST_DISKS: usize = 16 << 10;
 
 /// What a sweep has counted. With millions of tables the next is a minute away, and operators go by a
 /// zero to stop the next worker.
@@ -14,6 +18,8 @@ pub(crate) struct Census {
     pub short: u64,
     /// How many of those had no copy at all.
     pub lost: u64,
+    /// The disks that those were on, unless they are written off.
+    pub lost_disks: BTreeSet<DiskId>,
     /// How many of the others have a copy with each worker. Its disk may come back with another, and without those.
     relying: BTreeMap<WorkerId, u64>,
     /// How many removed banks' tables were there when the sweep began. It may have missed those of later ones.
@@ -24,6 +30,12 @@ impl Census {
     /// One that has looked at none of so many `tables`.
     pub fn of_unseen(tables: u64) -> Census {
         Census { short: tables, ..Census::default() }
+    }
+
+    /// Notes that a table without a copy waits for these `disks`.
+    pub fn miss(&mut self, disks: impl Iterator<Item = DiskId>) {
+        let room = MAX_LOST_DISKS - self.lost_disks.len();
+        self.lost_disks.extend(disks.take(room));
     }
 
     /// Notes that one more table counts on the disk of `worker`.

@@ -27,19 +27,12 @@ pub(crate) struct DiskList {
     /// The same for each machine.
     machines: BTreeMap<String, usize>,
     has_a_machine_in_two_domains: bool,
-    turnover: Vec<Turnover>,
+    /// Whether a disk has come or gone since that was last asked.
+    has_changed: bool,
 }
 
 /// A worker and its disk.
 pub(crate) type DiskOwner = (WorkerId, Disk);
-
-/// A change in which disks can be reached.
-pub(crate) enum Turnover {
-    /// It is on the first disk list that its bank has sent, so it may have been there for long.
-    Listed(DiskId),
-    Came(Disk),
-    Left(Disk),
-}
 
 const SHUNNED_FOR: Time = Time::from_secs(5);
 
@@ -49,10 +42,7 @@ impl DiskList {
         let before = self.banks.remove(&bank);
         for (worker, disk) in &owners {
             let workers = self.disks.entry(disk.id).or_default();
-            if workers.is_empty() {
-                let came = |_| Turnover::Came(disk.clone());
-                self.turnover.push(before.as_ref().map_or(Turnover::Listed(disk.id), came));
-            }
+            self.has_changed |= workers.is_empty();
             workers.insert(*worker);
         }
         self.banks.insert(bank, owners);
@@ -64,15 +54,15 @@ impl DiskList {
             workers.remove(&worker);
             if workers.is_empty() {
                 self.disks.remove(&disk.id);
-                self.turnover.push(Turnover::Left(disk));
+                self.has_changed = true;
             }
         }
         self.count_staying();
     }
 
-    /// The changes since the last call, oldest first.
-    pub fn take_turnover(&mut self) -> Vec<Turnover> {
-        std::mem::take(&mut self.turnover)
+    /// Whether a disk has come or gone since the last call.
+    pub fn take_has_changed(&mut self) -> bool {
+        std::mem::take(&mut self.has_changed)
     }
 
     /// Makes `disk` a last resort for a while.
@@ -258,8 +248,9 @@ impl DiskList {
         suits: impl Fn(&Disk) -> bool,
     ) -> Option<&DiskOwner> {
         let suits = |owner: &&DiskOwner| suits(&owner.1) && self.by_disk(owner.1.id) == Some(owner);
-        let skipped = rng.usize(..=self.banks.len());
-        let others = self.banks.values().cycle().skip(skipped).take(self.banks.len());
+        // In a fixed order, the bank after a row of banks with no such disk would get the draws of all those.
+        let mut others = Vec::from_iter(self.banks.values());
+        rng.shuffle(&mut others);
         self.banks.get(&near).into_iter().chain(others).find_map(|owners| {
             // A few blind draws nearly always do, and take no longer in a large bank.
             let blind = (0..8).filter_map(|_| rng.choice(owners)).find(suits);
@@ -290,4 +281,19 @@ fn the_disks_of_other_banks_are_drawn_too_once_all_are_shunned() {
         list.shun(id, Time::ZERO);
     }
     assert!((0..40).any(|_| list.draw(BankId(0), &mut rng, |_| true).unwrap().0.bank == BankId(1)));
+}
+
+#[test]
+fn a_few_disks_are_drawn_alike_whichever_banks_they_are_at() {
+    let (mut list, mut rng) = (DiskList::default(), Rng::with_seed(0));
+    for bank in (0..16).map(BankId) {
+        let disk = Disk { id: DiskId(bank.0.into()), address: bank.to_string(), domain: "".into() };
+        list.replace(bank, vec![(WorkerId { bank, serial: 0 }, disk)]);
+    }
+    let mut counts = [0; 4];
+    for _ in 0..1000 {
+        let (_, disk) = list.draw(BankId(9), &mut rng, |disk| disk.id.0 < 4).unwrap();
+        counts[disk.id.0 as usize] += 1;
+    }
+    assert!(counts.iter().all(|count| (200..300).contains(count)), "{counts:?}");
 }

@@ -6,7 +6,6 @@
 //!
 //! Whether a table is open is none of this crate's business: credit decides that.
 
-mod absences;
 mod catalog;
 mod census;
 mod disk_list;

@@ -9,7 +9,6 @@ use allback_protocol::tables::{Condition, Copies, Disk, DiskId, Urgency};
 use allback_protocol::{TableId, WorkerId};
 use fastrand::Rng;
 
-use crate::absences::Absences;
 use crate::disk_list::{DiskList, DiskOwner};
 use crate::placement::Placement;
 use crate::races::{self, Races};
@@ -21,8 +20,6 @@ use crate::{Catalog, Record};
 /// as all the disks and links together allow, and a slow disk is given less of it.
 #[derive(Default)]
 pub(crate) struct Repairs {
-    absences: Absences,
-    has_inherited: bool,
     search: Search,
     queue: BTreeSet<Turn>,
     /// How far the queue has been looked through, if it is too long for one timeout.
@@ -119,31 +116,15 @@ const CHEAP_BYTES: u64 = 1 << 20;
 const CHEAP_BYTES_IN_ALL: u64 = 8 << 20;
 const PACE_MEMORY: Time = Time::from_secs(30);
 const DOUBTED_FOR: Time = Time::from_secs(5);
-/// Tables of up to this size do not wait for a worker that has died. A needless copy of one costs
-/// milliseconds, and each second of waiting is one in which its other disks may go.
-const SMALL_BYTES: u64 = 8 << 20;
 /// These three bound what one timeout costs the leader.
 const RECORDS_PER_TIMEOUT: usize = 4096;
 const TURNS_PER_TIMEOUT: usize = 2048;
 const ORDERS_PER_TIMEOUT: usize = 1024;
 
 impl Repairs {
-    /// Follows the disk list and the graces, and looks for the tables that they leave in need.
-    pub fn watch(
-        &mut self,
-        catalog: &Catalog,
-        placement: Placement,
-        disk_list: &mut DiskList,
-        now: Time,
-    ) {
-        for turnover in disk_list.take_turnover() {
-            self.absences.handle_turnover(turnover, now);
-            self.search.is_due = true;
-        }
-        if !std::mem::replace(&mut self.has_inherited, true) {
-            self.absences.inherit(&catalog.absences, disk_list, now);
-        }
-        self.search.is_due |= self.absences.advance(now);
+    /// Follows the disk list, and looks for the tables that it leaves in need.
+    pub fn watch(&mut self, catalog: &Catalog, placement: Placement, disk_list: &mut DiskList) {
+        self.search.is_due |= disk_list.take_has_changed();
         if self.search.reached.is_none() && !std::mem::take(&mut self.search.is_due) {
             return;
         }
@@ -175,12 +156,6 @@ impl Repairs {
             let ordered = self.heard_orders(table).count();
             self.queue.insert(Turn { counted: live.counted.len(), ordered, table });
         }
-    }
-
-    /// Notes that every record has been inspected, and returns what the next leader should inherit.
-    pub fn end_sweep(&mut self) -> Vec<(DiskId, Time)> {
-        self.absences.end_sweep();
-        self.absences.bequest()
     }
 
     /// The orders to send now: new ones, and repeats of those that have no answer yet.
@@ -294,7 +269,7 @@ impl Repairs {
     }
 
     pub fn remembered(&self) -> usize {
-        self.absences.len() + self.queue.len() + self.orders.len()
+        self.queue.len() + self.orders.len()
     }
 
     /// Drops the orders that will come to nothing, and queues their tables again.
@@ -515,12 +490,12 @@ impl Repairs {
 
     /// The sound copies of a table that has too few, and at least one to copy from.
     fn in_need<'a>(
-        &mut self,
+        &self,
         record: &Record,
         placement: Placement,
         disk_list: &'a DiskList,
     ) -> Option<Live<'a>> {
-        let is_large = record.digest?.len > SMALL_BYTES;
+        record.digest?;
         let (mut counted, mut leaving, mut expected_back) = (Vec::new(), Vec::new(), 0);
         for &disk in &record.disks {
             match disk_list.by_disk(disk).map(|owner| (owner, disk_list.condition(owner.0))) {
@@ -529,24 +504,21 @@ impl Repairs {
                 }
                 Some((owner, Condition::Sound)) => counted.push(owner),
                 Some((_, Condition::Silent)) => expected_back += 1,
-                Some((_, Condition::HungUp)) => expected_back += usize::from(is_large),
-                Some((_, Condition::GivenUp)) => {}
-                None => {
-                    expected_back += usize::from(self.absences.is_expected_back(disk) && is_large)
-                }
+                Some((_, Condition::HungUp | Condition::GivenUp)) | None => {}
             }
         }
         let mut live = Live { counted: Vec::new(), leaving };
         counted.retain(|owner| live.counts(owner, disk_list));
         live.counted = counted;
         let disks = live.disks();
-        // There is no grace while a worker waits to leave, or if the next loss may be the table's.
-        let has_grace =
+        // A silent worker may only be busy. But not even that is waited for while a worker waits to leave, or if
+        // the next loss may be the table's.
+        let may_wait =
             live.leaving.is_empty() && disks.iter().any(|it| it.domain != disks[0].domain);
         let most = placement.copies - usize::from(placement.lacks_a_machine(disk_list, &disks));
         let copies = placement.need(disk_list, &disks).count(disks.iter().copied()).min(most);
         let has_source = !disks.is_empty() || !live.leaving.is_empty();
-        let expected = if has_grace { copies + expected_back } else { copies };
+        let expected = if may_wait { copies + expected_back } else { copies };
         (has_source && expected < placement.copies).then_some(live)
     }
 }

@@ -13,7 +13,6 @@ use allback_protocol::{BankId, TableId, WorkerId};
 
 const HOME: BankId = BankId::FIRST;
 const DIGEST: Digest = Digest { len: 1000, checksum: [0; 32], likeness: Likeness([0; 16]) };
-/// A table of this size waits for a worker that may only be restarting.
 const LARGE: u64 = 9 << 20;
 
 struct Bank {
@@ -221,18 +220,13 @@ fn a_put_is_recorded_only_once_its_change_is_applied() {
 }
 
 #[test]
-fn repair_waits_out_a_restart_and_then_keeps_each_disk_to_one_large_table() {
+fn repair_keeps_each_disk_to_one_large_table() {
     let mut bank = Bank::new();
     bank.disk_list(0..10, |n| n);
     (0..1000).for_each(|n| bank.save(table(n), 100_000_000, [0, 1 + n % 3, 4 + n % 2]));
-    for _ in 0..2 {
-        bank.disk_list(1..10, |n| n);
-        assert!(bank.orders(9000).is_empty());
-        bank.disk_list(0..10, |n| n);
-        assert!(bank.orders(10_000).is_empty());
-    }
+    assert!(bank.orders(2000).is_empty());
     bank.disk_list(1..10, |n| n);
-    let (mut orders, mut repaired) = (bank.orders(11_000), 0);
+    let (mut orders, mut repaired) = (bank.orders(0), 0);
     while !orders.is_empty() {
         let disks: BTreeSet<_> = orders.iter().flat_map(|&(_, from, to)| [from, to]).collect();
         assert_eq!(disks.len(), 2 * orders.len());
@@ -242,17 +236,6 @@ fn repair_waits_out_a_restart_and_then_keeps_each_disk_to_one_large_table() {
         orders = bank.orders(0);
     }
     assert_eq!(repaired, 1000);
-}
-
-#[test]
-fn a_disk_that_was_replaced_gets_no_grace() {
-    for replacement_comes_first in [true, false] {
-        let mut bank = Bank::with_a_table_of(LARGE);
-        bank.disk_list(if replacement_comes_first { 0..11 } else { 1..10 }, |n| n % 10);
-        assert!(bank.orders(2000).is_empty());
-        bank.disk_list(1..11, |n| n % 10);
-        assert_eq!(bank.orders(0).len(), 1);
-    }
 }
 
 #[test]
@@ -270,30 +253,18 @@ fn a_repair_that_fails_or_loses_its_disk_is_tried_elsewhere() {
 }
 
 #[test]
-fn the_grace_runs_on_while_leaders_come_and_go() {
+fn a_new_leader_repairs_as_soon_as_it_has_heard_of_all_disks() {
     let mut bank = Bank::new();
     bank.save(table(0), LARGE, [0, 1, 2]);
-    let mut term = |first_worker| {
-        bank.placer = Placer::new(HOME, 3, 1, bank.now);
-        bank.disk_list(first_worker..10, |n| n);
-        let mut has_repaired = false;
-        for action in bank.wait(Time::from_millis(4500)) {
-            has_repaired |= matches!(action, Action::Send(_, FromCatalog::Repair(..)));
-            if let Action::Propose(change) = action {
-                bank.catalog.apply(change);
-            }
-        }
-        has_repaired
-    };
-    // A disk that came back gets its whole grace again.
-    assert!(![1, 1, 1, 0, 1, 1, 1].into_iter().any(&mut term));
-    assert!([1].into_iter().any(term));
+    bank.disk_list(1..10, |n| n);
+    assert!(bank.orders(900).is_empty());
+    assert_eq!(bank.orders(100).len(), 1);
 }
 
 #[test]
-fn a_last_copy_gets_no_grace() {
+fn a_last_copy_does_not_wait_for_silent_workers() {
     let mut bank = Bank::with_a_table_of(LARGE);
-    bank.disk_list(2..10, |n| n);
+    bank.unsound(&[0, 1], Condition::Silent);
     assert_eq!(bank.orders(0).len(), 1);
 }
 
@@ -691,8 +662,7 @@ fn a_lost_domains_copies_are_made_anew_in_the_others_and_then_in_one_that_comes(
     bank.save(table(0), LARGE, [0, 1, 2]);
     bank.wait(Time::from_secs(6));
     bank.disk_list((0..9).filter(|n| n % 3 != 2), |n| n % 3);
-    assert!(bank.orders(9000).is_empty(), "it may only be restarting");
-    let (_, _, to) = bank.orders(2000).pop_first().unwrap();
+    let (_, _, to) = bank.orders(0).pop_first().unwrap();
     bank.report_copy(table(0), to);
     assert!(bank.orders(20_000).is_empty());
     assert_eq!(bank.placer.short_of_copies(&bank.catalog), 1);
@@ -715,17 +685,17 @@ fn one_copy_goes_where_the_readers_will_unless_it_would_not_count_or_has_failed_
 }
 
 #[test]
-fn a_small_table_is_repaired_as_soon_as_a_worker_has_hung_up_or_is_fenced() {
-    for (len, orders) in [(1000, 1), (LARGE, 0)] {
+fn a_table_is_repaired_as_soon_as_a_worker_has_hung_up_or_is_fenced() {
+    for len in [1000, LARGE] {
         let mut bank = Bank::with_a_table_of(len);
         bank.unsound(&[0], Condition::Silent);
         assert!(bank.orders(1000).is_empty(), "it may only be busy");
         bank.unsound(&[0], Condition::HungUp);
-        assert_eq!(bank.orders(0).len(), orders);
+        assert_eq!(bank.orders(0).len(), 1);
 
         let mut bank = Bank::with_a_table_of(len);
         bank.disk_list(1..10, |n| n);
-        assert_eq!(bank.orders(0).len(), orders);
+        assert_eq!(bank.orders(0).len(), 1);
     }
 }
 
@@ -1141,4 +1111,64 @@ fn no_disk_goes_on_the_strength_of_unread_copies_though_the_operator_cannot_name
     assert_eq!([(); 6].map(|()| ask(&mut bank)), [None; 6]);
     bank.reads_copies = true;
     assert_eq!([(); 3].map(|()| ask(&mut bank))[2], Some(0));
+}
+
+/// 300 machines with 12 copies of 255 MB each, and a copy takes 2 s. Each of `outages` is a machine, and the tick of 50 ms
+/// at which it goes and at which it is back with its disk. Gives the tables that are lost, and the copies that were made.
+fn outlive(seed: u64, gone: Condition, outages: &[(u64, u64, u64)]) -> (usize, usize) {
+    let (mut bank, mut rng) = (Bank::new(), fastrand::Rng::with_seed(seed));
+    bank.disk_list(0..300, |n| n);
+    for n in 0..1200 {
+        bank.save(table(n), 255_000_000, rng.choose_multiple(0..300, 3).try_into().unwrap());
+    }
+    bank.wait(Time::from_secs(2));
+    let away = |tick, delay| {
+        let now = outages.iter().filter(|it| (it.1 + delay..it.2).contains(&tick));
+        Vec::from_iter(now.map(|it| it.0))
+    };
+    let (mut under_way, mut copies, mut last) = (BTreeMap::new(), 0, Default::default());
+    let end = outages.iter().map(|it| it.1).max().unwrap() + 500;
+    for tick in 0..end {
+        let (dead, fenced) = (away(tick, 0), away(tick, 50));
+        if last != (dead.clone(), fenced.clone()) {
+            bank.disk_list((0..300).filter(|n| !fenced.contains(n)), |n| n);
+            bank.unsound(&dead, gone);
+            last = (dead.clone(), fenced);
+        }
+        bank.now += Time::from_millis(50);
+        bank.orders(0).into_iter().for_each(|it| _ = under_way.entry(it).or_insert(tick + 40));
+        under_way.retain(|(_, from, to), _| !dead.contains(from) && !dead.contains(to));
+        for ((table, _, to), _) in Vec::from_iter(under_way.extract_if(.., |_, at| *at <= tick)) {
+            bank.report_copy(table, to);
+            copies += 1;
+        }
+    }
+    let dead = away(end, 0);
+    let lost = bank.catalog.after(None).filter(|it| it.1.disks.iter().all(|d| dead.contains(&d.0)));
+    (lost.count(), copies)
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn how_repairs_fare_when_machines_die_or_restart() {
+    let show = |what: &str, gone, outages: &dyn Fn(u64) -> (u64, u64, u64), machines| {
+        let outages = Vec::from_iter((0..machines).map(outages));
+        let (lost, copies): (Vec<_>, Vec<_>) = (0..5).map(|it| outlive(it, gone, &outages)).unzip();
+        println!("{what}, {gone:?}: lost {lost:?}, copies {copies:?}");
+    };
+    for gone in [Condition::HungUp, Condition::Silent] {
+        for seconds in [10, 30, 60] {
+            show(
+                &format!("a third in {seconds} s"),
+                gone,
+                &|n| (n, n * seconds / 5, u64::MAX),
+                100,
+            );
+        }
+    }
+    for away in [1, 3, 8] {
+        let outage = |n| (n, 40 * n, 40 * n + 20 * away);
+        show(&format!("10 restart for {away} s"), Condition::HungUp, &outage, 10);
+    }
+    show("a third restarts for 8 s", Condition::HungUp, &|n| (n, 0, 160), 100);
 }

@@ -1,6 +1,6 @@
 //! What a cluster tells of itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,7 @@ use crate::link::Address;
 pub use crate::membership::Removal;
 pub use crate::settings::JobSettings;
 pub use crate::standing::{Bar, Flaw};
-use crate::tables::Usage;
+use crate::tables::{DiskId, Usage};
 pub use crate::task::Tally;
 pub use crate::wait::{Need, Wait};
 use crate::{BankId, JobId, TableId, WorkerId};
@@ -157,6 +157,11 @@ pub struct ClusterStatus {
 }
 
 impl ClusterStatus {
+    /// The [lost disks](BankStatus::disks_lost) of all banks that answered.
+    pub fn disks_lost(&self) -> BTreeSet<DiskId> {
+        self.banks.iter().flat_map(|bank| &bank.disks_lost).copied().collect()
+    }
+
     /// Each worker that is kept from a type of task, once for every such type.
     pub fn barred(&self) -> impl Iterator<Item = (&WorkerStatus, &Bar)> {
         let workers = self.banks.iter().flat_map(|bank| &bank.workers);
@@ -225,6 +230,8 @@ pub struct BankStatus {
     pub tables_short: u64,
     /// Those of them that had none.
     pub tables_lost: u64,
+    /// The disks that those were on, which have no live worker and are not written off.
+    pub disks_lost: Vec<DiskId>,
     /// The names of its first 1,000 pins, in order.
     pub pins: Vec<String>,
     /// How many pins it has.

@@ -395,6 +395,7 @@ impl Leader {
             machines: self.reports.machines(),
             tables_short: self.tables_short(bank),
             tables_lost: self.placer.without_copies(),
+            disks_lost: self.placer.lost_disks(),
             tables_live: bank.catalog.len() as u64,
             table_bytes: bank.catalog.bytes(),
             pins: bank.pins.iter().take(PAGE_ITEMS).map(|(name, ..)| name.into()).collect(),

@@ -316,7 +316,7 @@ impl Placer {
             }
             Change::Lost(_, tables) => tables,
             Change::Shed(shedding) => return self.finish_shedding(shedding, catalog),
-            Change::Absent(_) | Change::Leaving(_) | Change::Left(_) => return,
+            Change::Leaving(_) | Change::Left(_) => return,
         };
         for &table in changed {
             if let Some(record) = catalog.get(table) {
@@ -383,8 +383,17 @@ impl Placer {
 
     /// How many saved tables had no copy on a live worker, in the last sweep.
     pub fn without_copies(&self) -> u64 {
-        let last = self.next_census.as_ref().map(|it| &it.0).or(self.census.as_ref());
-        last.map_or(0, |it| it.lost).min(self.tables)
+        self.last_census().map_or(0, |it| it.lost).min(self.tables)
+    }
+
+    /// The disks that those were on, but for any that has come back since or was written off.
+    pub fn lost_disks(&self) -> Vec<DiskId> {
+        let disks = self.last_census().into_iter().flat_map(|it| &it.lost_disks);
+        disks.copied().filter(|&disk| self.disk_list.by_disk(disk).is_none()).collect()
+    }
+
+    fn last_census(&self) -> Option<&Census> {
+        self.next_census.as_ref().map(|it| &it.0).or(self.census.as_ref())
     }
 
     fn has_no_copy(&self, record: &Record) -> bool {
@@ -636,6 +645,11 @@ impl Placer {
             self.sweep.reached = Some(table);
             self.repairs.inspect(table, record, self.placement, &self.disk_list);
             self.review_disks(table, record);
+            if self.has_no_copy(record) && record.digest.is_some() {
+                self.sweep.census.lost += 1;
+                let disks = record.disks.iter().copied();
+                self.sweep.census.miss(disks.filter(|&it| !catalog.has_given_up_on(it)));
+            }
             if let Some(holders) = self.holders.get_mut(&table) {
                 holders.retain(|_, since| now < *since + HOLDER_MEMORY);
                 if holders.is_empty() {
@@ -648,10 +662,6 @@ impl Placer {
             let next = Sweep { starts: now + SWEEP_PAUSE, number, ..Sweep::default() };
             let finished = std::mem::replace(&mut self.sweep, next);
             self.next_census = Some((finished.census, now + OBJECTIONS));
-            let absences = self.repairs.end_sweep();
-            if absences != catalog.absences {
-                self.actions.push_back(Action::Propose(Change::Absent(absences)));
-            }
             let left = self.disk_list.take_left();
             if !left.is_empty() {
                 self.actions.push_back(Action::Propose(Change::Left(left)));
@@ -681,7 +691,6 @@ impl Placer {
         let full = Redundancy::full(self.placement.copies);
         let is_short = full.count(self.disk_list.staying_among(&record.disks)) < full.copies;
         self.sweep.census.short += u64::from(is_short && record.digest.is_some());
-        self.sweep.census.lost += u64::from(self.has_no_copy(record) && record.digest.is_some());
         let staying = record.disks.iter().filter(|&&it| !is_short && self.disk_list.stays(it));
         for &(worker, _) in staying.filter_map(|&disk| self.disk_list.by_disk(disk)) {
             self.sweep.census.rely_on(worker);
@@ -703,7 +712,7 @@ impl Placer {
 
     fn repair(&mut self, catalog: &Catalog, now: Time) {
         let Placer { repairs, placement, disk_list, rng, .. } = self;
-        repairs.watch(catalog, *placement, disk_list, now);
+        repairs.watch(catalog, *placement, disk_list);
         for (table, order) in repairs.orders(catalog, *placement, disk_list, rng, now) {
             let (owner, disk) = order.to;
             self.holders.entry(table).or_default().insert(owner, now);

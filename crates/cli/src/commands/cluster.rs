@@ -1,8 +1,9 @@
 //! `allback status` and `allback events`.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
-use allback::status::{BankStatus, ClusterStatus, Event, EventKind, JobStatus, Wait};
+use allback::status::{BankStatus, ClusterStatus, Event, EventKind, JobStatus, Need, Wait};
 use allback::{Client, ClientOptions};
 use allback_monitor::waits_json;
 use allback_protocol::text::{indented, one_line};
@@ -54,6 +55,7 @@ pub fn status(args: StatusArgs, out: Output) -> Result<Exit> {
     json["removals"] = json!(removals);
     json["waits"] = waits_json(&cluster.waits);
     for (b, bank) in cluster.banks.iter().enumerate() {
+        json["banks"][b]["disks_lost"] = bank.disks_lost.iter().map(ToString::to_string).collect();
         for (w, worker) in bank.workers.iter().enumerate() {
             json["banks"][b]["workers"][w]["id"] = worker.id.to_string().into();
             for (n, bar) in worker.barred.iter().enumerate() {
@@ -65,7 +67,7 @@ pub fn status(args: StatusArgs, out: Output) -> Result<Exit> {
             json["banks"][b]["fences"][f]["worker"] = fence.worker.to_string().into();
         }
     }
-    let mut tables = vec![banks_table(&cluster)];
+    let mut tables = vec![banks_table(&cluster, &jobs)];
     tables[0].extend(removals.iter().map(|(bank, stage)| format!("\nBank {bank} {stage}.")));
     tables.extend(args.workers.then(|| workers_table(&cluster)));
     tables.extend((jobs.is_empty() && missing.is_empty()).then(|| "No jobs.".into()));
@@ -96,7 +98,30 @@ fn wait_text(wait: &Wait) -> String {
     format!("Waiting for an operator: {what}.\n  To end the wait, {remedy}.")
 }
 
-fn banks_table(cluster: &ClusterStatus) -> String {
+/// A table belongs to no job, so only a job that has asked for a lost one can be named.
+fn losses(cluster: &ClusterStatus, jobs: &[JobStatus]) -> String {
+    let lost @ 1.. = cluster.banks.iter().map(|bank| bank.tables_lost).sum() else {
+        return String::new();
+    };
+    let mut text = format!("\nTables without any copy on a live worker: {}.", count(lost));
+    let copies = cluster.waits.iter().filter(|wait| matches!(wait.need, Need::Copy(..)));
+    let waiting = BTreeSet::from_iter(copies.filter_map(|wait| wait.account));
+    let names = jobs.iter().filter(|job| waiting.contains(&job.id)).map(|job| one_line(&job.name));
+    text += &match Vec::from_iter(names).join(", ") {
+        names if names.is_empty() => "\n  No job waits for one so far.".into(),
+        names => format!("\n  Jobs that wait for them: {names}."),
+    };
+    if let disks @ 1.. = cluster.disks_lost().len() {
+        text += &format!(
+            "\n  Disks that had them: {}. If all are gone for good, and no job is about to go back to a \
+             backup, run `allback write-off disks --lost`.",
+            count(disks as u64)
+        );
+    }
+    text
+}
+
+fn banks_table(cluster: &ClusterStatus, jobs: &[JobStatus]) -> String {
     let row = |bank: &BankStatus| {
         let seats = bank.replicas.iter().filter(|replica| replica.voter);
         let sound = seats.clone().filter(|replica| replica.healthy);
@@ -118,9 +143,7 @@ fn banks_table(cluster: &ClusterStatus) -> String {
     if let short @ 1.. = cluster.banks.iter().map(|bank| bank.tables_short).sum() {
         text += &format!("\nTables that are short of copies: {}.", count(short));
     }
-    if let lost @ 1.. = cluster.banks.iter().map(|bank| bank.tables_lost).sum() {
-        text += &format!("\nTables without any copy on a live worker: {}.", count(lost));
-    }
+    text += &losses(cluster, jobs);
     let mut loans = allback::status::TakeBacks::default();
     cluster.banks.iter().for_each(|bank| loans += bank.totals.loans_taken_back);
     if loans != Default::default() {

@@ -1,12 +1,13 @@
 //! `allback retire` and `allback write-off`.
 
+use std::thread;
 use std::time::{Duration, Instant};
 
 use allback::membership::{Removal, WrittenOff};
 use allback::{BankId, Client, ClientOptions, DiskId, Name, TableId};
 use allback_protocol::text::one_line;
 use allback_protocol::wait::Need;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 
 use crate::exit::Exit;
@@ -17,6 +18,8 @@ use crate::output::{Output, note};
 const REMIND_EVERY: Duration = Duration::from_secs(10);
 /// Two banks may differ by so much in when they have missed a third.
 const BRIEF_WAIT: Duration = Duration::from_secs(2);
+/// A worker that only restarts is back sooner than this.
+const RESTART: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct RetireArgs {
@@ -43,8 +46,11 @@ pub enum WriteOff {
     /// Stop waiting for workers' disks. Tasks that read a table that was only there fail
     Disks {
         /// Their ids, as `allback status` gives them
-        #[arg(required = true, value_parser = disk_id)]
+        #[arg(required_unless_present = "lost", value_parser = disk_id)]
         disks: Vec<DiskId>,
+        /// Every disk that has no live worker, and had a table of which no copy is left
+        #[arg(long, conflicts_with = "disks")]
+        lost: bool,
         #[command(flatten)]
         client: ClientOptions,
     },
@@ -87,7 +93,10 @@ pub fn write_off(what: WriteOff, out: Output) -> Result<Exit> {
         WriteOff::CleanUps { fingerprint, client } => {
             return with_client(client, move |client| write_off_cleanups(fingerprint, client, out));
         }
-        WriteOff::Disks { disks, client } => {
+        WriteOff::Disks { lost: true, client, .. } => {
+            return with_client(client, move |client| write_off_lost_disks(client, out));
+        }
+        WriteOff::Disks { disks, client, .. } => {
             lost.disks.extend(disks);
             client
         }
@@ -97,6 +106,25 @@ pub fn write_off(what: WriteOff, out: Output) -> Result<Exit> {
         }
     };
     with_client(client, move |client| write_off_bytes(&lost, client, out))
+}
+
+fn write_off_lost_disks(client: &Client, out: Output) -> Result<Exit> {
+    let look = || {
+        let cluster = client.status()?;
+        // Its workers may be alive, and the tables whose home it is would be left out.
+        if let Some(bank) = cluster.unreachable.first() {
+            bail!("bank {bank} does not answer, so nobody can tell which disks are lost");
+        }
+        Ok(cluster.disks_lost())
+    };
+    let before = look()?;
+    thread::sleep(RESTART);
+    let disks = &before & &look()?;
+    ensure!(
+        !disks.is_empty(),
+        "there is nothing to write off: no table without a copy has waited {RESTART:?} for a disk"
+    );
+    write_off_bytes(&WrittenOff { disks, ..WrittenOff::default() }, client, out)
 }
 
 fn write_off_bytes(named: &WrittenOff, client: &Client, out: Output) -> Result<Exit> {

@@ -134,17 +134,11 @@ async fn come_back_old(len: usize) {
 }
 
 #[tokio::test]
-async fn a_destroyed_disk_is_replaced_only_after_the_grace() {
+async fn a_destroyed_disk_is_replaced_at_once() {
     let cluster = Cluster::new();
     let mut nodes = cluster.workers(4).await;
     let table = cluster.put(&nodes[0], 9 * MB).await;
     fs::remove_dir_all(cluster.kill_and_fence(nodes.remove(0)).dir.unwrap()).unwrap();
-    for _ in 0..8 {
-        cluster.home.lock().skipped += Duration::from_secs(1);
-        sleep(Duration::from_millis(50)).await;
-    }
-    assert_eq!(cluster.files(table.id).len(), 2);
-    cluster.home.lock().skipped += Duration::from_secs(3);
     within(5, "the repair", || cluster.sound_copies(&table) == 3).await;
 }
 
