@@ -42,7 +42,9 @@ fn the_fleet_guide_works_and_systemd_accepts_its_units() {
     let stand_ins = include_str!("fleet_stand_ins.sh");
     follow(&turn, &read("docs/fleet.md"), &format!("SUBNET={subnet}\n{stand_ins}"));
 
-    for name in ["bank", "worker@", "monitor"].map(|name| format!("allback-{name}.service")) {
+    for name in
+        ["bank", "worker@", "tables", "monitor"].map(|name| format!("allback-{name}.service"))
+    {
         let programs = turn.path(&format!("hosts/{subnet}.9/usr/local"));
         let unit =
             read(&format!("deploy/{name}")).replace("/usr/local", programs.to_str().unwrap());

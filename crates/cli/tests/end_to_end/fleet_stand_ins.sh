@@ -3,7 +3,7 @@
 # Gives a host of the guide, such as bank0-a, an address in $SUBNET, and leaves all else alone.
 addresses() {
     sed -E "s/\bbank([0-9])-([abc])\b/$SUBNET.1\1\2@/g; s/\bwork([1-4])-([abc])\b/$SUBNET.2\1\2@/g
-            s/\bwatch-a\b/$SUBNET.9/g; s/a@/1/g; s/b@/2/g; s/c@/3/g"
+            s/\bkeep([12])\b/$SUBNET.3\1/g; s/\bspot1\b/$SUBNET.41/g; s/\bwatch-a\b/$SUBNET.9/g; s/a@/1/g; s/b@/2/g; s/c@/3/g"
 }
 
 # Moves paths into the folder of $HOST.

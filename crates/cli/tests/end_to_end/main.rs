@@ -46,6 +46,7 @@ mod kept_jobs;
 mod leaving;
 mod limits;
 mod locking;
+mod mass_losses;
 mod memory;
 mod names;
 mod new_code;
