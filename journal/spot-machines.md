@@ -25,6 +25,18 @@ by arithmetic, with four at banks 0 to 3 of 16, 13 in 16. The order is now rando
 
 ## Notice with full-size tables
 
+Notice had been tried with tables under 10 KB, and on loopback. [`bench/notice.py`](../bench/notice.py) gives each machine a link of its own, and the three fullest get notice and are replaced. There were three tables of 145 to 357 MB, 708 MB in all.
+A link of 0.25 Gbit/s stands for the main job's 2.8 GB a machine at 1 Gbit/s. One run each, in an optimised build on four cores of a busy machine.
+
+| machines | link, Gbit/s | notice | the fullest one's bytes take its link | all three had left after | lost |
+|---|---|---|---|---|---|
+| 9 | 1 | 30 s | 5.7 s | 13.2 s; 27.3 s with starved cores | none |
+| 9 | 0.25 | 120 s | 22.6 s | 56.8 s | none |
+| 3 | 0.25 | 30 s | 22.6 s | none had, and they were destroyed | none |
+
+So a whole hand-over takes 2.3 to 2.5 times as long as the link alone. We did not trace that, but a table's copies are made one after another, and one table was on all three. The last row shows that the order is right: each table had a first copy on a
+successor before the notice ran out. At 1 Gbit/s, two minutes of notice suffice for about 6 GB a machine, and 30 s for 1.5 GB. A machine with more can still save the tables that only leavers have, but exits with 1. Nothing was changed.
+
 ## One command for many disks
 
 After 20 of 60 machines had gone, `status` showed 17 of 200 lost tables, and writing their disks off took ten commands. Each sweep of the catalog now collects the disks of all tables without a copy, and `write-off disks --lost` takes them.

@@ -63,7 +63,7 @@ fn a_job_outlives_all_spot_machines_beside_two_that_last() {
     }
     reader.open();
     let status = done(&job);
-    assert_eq!((status.counters["bytes"], status.rewinds), ((9_005_000 + 1000 * TABLES).into(), 0));
+    assert_eq!((status.counters["bytes"], status.rewinds), (9_005_000 + 1000 * TABLES, 0));
 }
 
 #[test]
