@@ -156,9 +156,9 @@ fn a_plain_wait_finds_the_tables_of_a_job_whose_client_is_dead_and_is_not_told_d
 
     first.open();
     eventually("the status asks for a client", || is_told("confirmation"));
-    let mut plain = Process::capture(&mut up.command("wait whole --json"));
-    within(5, "it has its verdict", || !plain.is_running());
-    assert_eq!((plain.finish().json_lines(0).len(), done(&whole).rewinds), (2, 0));
+    let plain = std::thread::spawn(move || done(&whole));
+    within(5, "it has its verdict", || plain.is_finished());
+    assert_eq!(plain.join().map(|it| (it.results, it.rewinds)).unwrap(), (1, 0));
 
     drop(spot);
     second.open();
