@@ -91,6 +91,7 @@ All the decisions follow by subject.
 - [Time limits](time-limits.md): a run sets its own, and a process that cannot take a thread back replaces itself.
 - [Wide tasks](wide-tasks.md): they wait at the bank by size, a worker keeps room in rounds that double, and a suspect is one that needs it all.
 - [Tasks' memory](task-memory.md): learnt and not declared, told apart by page faults, and held before it is stopped.
+- [Margins from below the limit](memory-margins.md) on tasks' memory.
 - [Shared bounds](bounds.md): an offer is a result that leaves at once, and only the job's home says what is best.
 - [Goals that run once](goals.md): one owner for each key, and marks in volumes that snapshots only name.
 - [The critical path](critical-path.md): the main job is bound by its chains.

@@ -35,7 +35,7 @@ Three more trials, over 30,000 tasks and with restarts of 0.4 s, from 1.33 and 8
 
 - Holding earlier, as the banker's algorithm would, seemed sure to give fewer jams. It gave more: 1.46 and 130. Small runs pass, and the large ones pile up.
 - Starting nothing that takes memory while any run is held: 1.32 and 76.
-- Letting the largest use the last thirty-second of the limit: 1.28 and 57. It now gets three quarters of that.
+- Letting the largest use the last thirty-second of the limit: 1.28 and 57. It then got three quarters of that. [The margins have since moved](memory-margins.md).
 
 A thread that is stopped while its type is hardly known counts as half as large again. Otherwise like tasks took 6 restarts to learn, and now take 1 or 2.
 

@@ -1,5 +1,7 @@
 //! Tasks that take memory without saying so. None takes over 1 GiB, even if nothing stops it.
 
+use std::collections::BTreeSet;
+use std::fs;
 use std::hint::black_box;
 use std::process::Command;
 use std::thread::{self, sleep};
@@ -140,6 +142,41 @@ fn provers_take_turns_with_their_children_and_only_one_that_fits_nowhere_fails()
 }
 
 #[test]
+fn provers_that_have_just_passed_the_limit_together_do_not_stay_there() {
+    const PROVER: &str = r#"
+import mmap, os, sys, time
+print("allback 2 both one", flush=True)
+for line in sys.stdin:
+    _, n, kind, *_ = line.split()
+    if kind == "both":
+        print(f"{n} spawn one : 0\n{n} spawn one : 0")
+    else:
+        print(os.getpid(), file=open(sys.argv[1], "a"), flush=True)
+        time.sleep(1)
+        with mmap.mmap(-1, 148 << 20, mmap.MAP_PRIVATE | mmap.MAP_POPULATE):
+            time.sleep(4)
+    print(n, "done", flush=True)
+"#;
+    let turn = Turn::take();
+    let pids = turn.path("pids");
+    let worker = [ALLBACK, "worker", "--", "python3", "-c", PROVER, pids.to_str().unwrap()];
+    let up = Up::with_program(&turn, FLAGS, &worker);
+    let job = up.client().submit_json("job", "both", "0").unwrap();
+    let kib_of = |pid: &str| -> Option<u64> {
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+        status.split("RssAnon:").nth(1)?.split_whitespace().next()?.parse().ok()
+    };
+    let mut over = 0;
+    while job.wait_timeout(Duration::from_millis(100)).unwrap().verdict.is_none() {
+        let pids = fs::read_to_string(&pids).unwrap_or_default();
+        let kib: u64 = BTreeSet::from_iter(pids.lines()).into_iter().filter_map(kib_of).sum();
+        over += u32::from(kib > 300 << 10);
+    }
+    done(&job);
+    assert!(over < 10, "they were over the limit at {over} looks");
+}
+
+#[test]
 fn shared_memory_without_a_file_counts_and_so_does_a_process_whose_parent_has_ended() {
     const HIDER: &str = r#"
 import mmap, os, sys, time
@@ -250,7 +287,7 @@ fn no_task_is_replaced_for_the_memory_that_earlier_ones_have_left_in_its_prover(
     let up = Up::with_program(&turn, flags, &[ALLBACK, "worker", "--", "sh", "-c", SHELL]);
     let job = up.client().submit_json("job", "goals", "0").unwrap();
     assert_eq!(format!("{:?}", done(&job).counters), r#"{"proved": 20}"#);
-    let provers = std::collections::BTreeSet::from_iter(job.results::<u32>().map(Result::unwrap));
+    let provers = BTreeSet::from_iter(job.results::<u32>().map(Result::unwrap));
     assert!(provers.len() > 1, "no prover has met its cap");
 }
 

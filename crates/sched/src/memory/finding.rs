@@ -31,16 +31,11 @@ pub enum Cause {
     Error,
 }
 
-/// The most that a lone run may have. It is stopped a little below the limit, since it grows between two readings.
-fn ceiling(limit: u64) -> u64 {
-    limit - limit / 128
-}
-
 impl Ledger {
     /// What it shows that this run is stopped now.
     pub fn finding(&self, at: usize) -> Option<Finding> {
         let (run, limit) = (self.runs.get(&at)?, self.limit?);
-        let is_over_limit = self.used > ceiling(limit);
+        let is_over_limit = self.used > limit;
         // Other workers' tasks will end. Only what is always taken on the machine counts against this one.
         let has_had_all = is_over_limit || self.lessons.roomiest.is_some_and(|it| self.used >= it);
         let cause = if self.runs.len() > 1 || !has_had_all {

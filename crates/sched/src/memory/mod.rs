@@ -52,6 +52,8 @@ pub struct Ledger {
     used: u64,
     spurt: u64,
     has_panicked: bool,
+    /// Since when every reading has been over the limit.
+    over_since: Option<Time>,
     last_busy: Time,
     patience: Duration,
 }
@@ -65,6 +67,8 @@ struct Entry {
     /// How much more it had at the last reading than when it began, and the most that this has been.
     taken: u64,
     peak: u64,
+    /// When it was last seen to grow.
+    grown_at: Option<Time>,
     /// If it is held: when it is stopped instead.
     held_until: Option<Time>,
 }
@@ -142,8 +146,9 @@ impl Ledger {
         let Some(limit) = self.limit else { return };
         let promised = self.lessons.of(work).median.max(reserved(needs)).min(limit);
         self.started += 1;
-        let (serial, (taken, peak, held_until)) = (self.started, Default::default());
-        let run = Entry { serial, work, needs, began: now, promised, taken, peak, held_until };
+        let (serial, (taken, peak, grown_at, held_until)) = (self.started, Default::default());
+        let run =
+            Entry { serial, work, needs, began: now, promised, taken, peak, grown_at, held_until };
         self.runs.insert(at, run);
         self.add_room(-(promised as i64));
     }
@@ -190,6 +195,12 @@ impl Ledger {
 impl Entry {
     fn claim(&self) -> u64 {
         self.promised.max(self.taken)
+    }
+
+    /// Whether it has grown in the last tenth of its time.
+    fn is_rising(&self, now: Time) -> bool {
+        self.grown_at
+            .is_some_and(|at| 10 * now.saturating_sub(at) <= now.saturating_sub(self.began))
     }
 }
 

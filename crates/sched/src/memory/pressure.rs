@@ -8,13 +8,16 @@ use std::time::Duration;
 
 use allback_protocol::link::Time;
 
-use super::{Cause, LONGEST_PATIENCE, Ledger, RunId, budget, notable, reserved};
+use super::{Cause, Entry, LONGEST_PATIENCE, Ledger, RunId, budget, notable, reserved};
 
 /// The largest run is held for so long before it is stopped, since it may be growing without end.
 const LARGEST_PATIENCE: Duration = Duration::from_secs(2);
 /// Another is held for as long as the runs have lasted that a restart would lose, but within these bounds.
 /// It may hold a lock that they wait for.
 const PATIENCE: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(600));
+
+/// A worker may be over its limit for so long, in which a thread that was stopped can return and free what it has.
+const MOMENT: Duration = Duration::from_millis(250);
 
 const FEW_RUNS: usize = 4;
 
@@ -111,19 +114,23 @@ impl Ledger {
         let mut orders = Orders { is_short: free < 2 * step, ..Orders::default() };
         let (most, first) =
             live.iter().map(|it| (it.bytes, Some(it.run))).max().unwrap_or_default();
+        let is_first_rising = first.is_some_and(|it| self.runs[&it.at].is_rising(now));
         let lost: Duration = self.runs.values().map(|it| now.saturating_sub(it.began)).sum();
+        // Holds come a moment late. But nothing can help a run that is alone, and it may yet fit.
+        let last_margin = if self.runs.len() == 1 { 0 } else { 3 * step / 2 };
         let mut overdue = None;
         for usage in &runs {
             let run = self.runs.get_mut(&usage.run.at).expect("the others were dropped");
             let (least_free, patience) = match is_abandoned(usage.run.at) {
                 // It gets a little more, in which it may notice that it is cancelled.
                 true => (0, Duration::MAX),
-                false if first == Some(usage.run) => (step / 4, LARGEST_PATIENCE),
+                false if first == Some(usage.run) => (last_margin, LARGEST_PATIENCE),
                 false => {
                     // It leaves room for the largest to reach what such runs have. A small one leaves less, and so passes.
                     let to_come =
                         self.lessons.of(run.work).most.saturating_sub(most).min(usage.bytes);
-                    let room = (to_come.max(self.spurt) as i64).clamp(2 * step, 8 * step);
+                    let (to_come, least) = if is_first_rising { (to_come, 6) } else { (0, 4) };
+                    let room = (to_come.max(self.spurt) as i64).clamp(least * step, 8 * step);
                     (room, lost.clamp(PATIENCE.0, PATIENCE.1))
                 }
             };
@@ -142,10 +149,10 @@ impl Ledger {
         let of_all = |runs: &[Usage]| runs.iter().map(|it| it.bytes as i64).sum::<i64>();
         let leaving = of_all(&reading.runs) - of_all(&live);
         let least_free = match largest.map(|it| it.taker) {
-            _ if is_jammed || counting == 1 => step / 4,
+            _ if is_jammed || counting == 1 => last_margin,
             Some(Taker::Unknown) | None => 2 * step,
-            // Holds come a moment late. That alone is not worth a run.
-            Some(Taker::Processes | Taker::Thread) => -2 * step,
+            // A hold frees nothing, so one that came too late would leave the worker over its limit.
+            Some(Taker::Processes | Taker::Thread) => 0,
         };
         let is_due = free + leaving < least_free;
         let is_wanted = orders.is_short || !orders.hold.is_empty() || self.refuses_any();
@@ -168,7 +175,9 @@ impl Ledger {
         let dying = runs.iter().filter(|it| it.taker == Taker::Processes);
         let dying = dying.filter(|it| is_abandoned(it.run.at) || orders.stop == Some(it.run));
         let can_kill = orders.kill_idle || dying.count() > 0;
-        let is_beyond_help = free < -4 * step || is_bloated || dead.iter().any(is_stuck);
+        let stays_over = self.over_since.is_some_and(|since| now >= since + MOMENT);
+        let is_beyond_help =
+            stays_over || free < -4 * step || is_bloated || dead.iter().any(is_stuck);
         orders.restart = is_beyond_help && !can_kill || cause == Some(Cause::Leftovers);
         orders.leeway = (free - 2 * step).max(0) as u64;
 
@@ -189,16 +198,23 @@ impl Ledger {
     fn enter(&mut self, reading: &Reading, runs: &[Usage], limit: u64, now: Time) {
         let growth = reading.used.saturating_sub(std::mem::replace(&mut self.used, reading.used));
         self.has_panicked = reading.has_panicked;
+        self.over_since = (reading.used > limit).then(|| self.over_since.unwrap_or(now));
         let has_held = self.runs.values().any(|run| run.held_until.is_some());
         self.spurt = growth.max(if has_held { self.spurt } else { 0 });
         self.runs.values_mut().for_each(|run| run.taken = 0);
         for usage in runs {
             self.runs.entry(usage.run.at).and_modify(|run| {
                 (run.taken, run.peak) = (usage.taken, run.peak.max(usage.taken));
+                run.grown_at = usage.is_growing.then_some(now).or(run.grown_at);
             });
         }
         let to_come = self.runs.values().map(|run| (run.claim() - run.taken) as i64).sum::<i64>();
-        self.room = budget(limit) - reading.used as i64 - to_come;
+        // One that still grows may well double. A run that started in that room would only be held.
+        let beyond_claim = |run: &Entry| {
+            (2 * run.taken).min(self.lessons.of(run.work).most).saturating_sub(run.claim()) as i64
+        };
+        let feared: i64 = self.runs.values().filter(|it| it.is_rising(now)).map(beyond_claim).sum();
+        self.room = budget(limit) - reading.used as i64 - to_come - feared;
         if !self.runs.is_empty() {
             self.last_busy = now;
         }
@@ -217,7 +233,7 @@ impl Ledger {
 /// How near a worker is to the nearer of its own limit and its machine's.
 struct Scale {
     free: i64,
-    /// Each measure is taken a few of these before or after nothing is free.
+    /// Each measure is taken a few of these before nothing is free.
     step: i64,
 }
 

@@ -32,6 +32,9 @@ struct Run {
 struct Outcome {
     over_bound: f64,
     most_mib: u64,
+    /// For how long it has been over its limit just now, and at most.
+    over_ms: u64,
+    longest_over_ms: u64,
     stops: u32,
     restarts: u32,
     failed: Vec<u64>,
@@ -84,6 +87,8 @@ fn work_off(tasks: Vec<Task>, on_threads: bool) -> Outcome {
         };
         let used = runs.values().map(|it| it.mib).sum::<u64>();
         outcome.most_mib = outcome.most_mib.max(used);
+        outcome.over_ms = if used > LIMIT_MIB.into() { outcome.over_ms + TICK_MS } else { 0 };
+        outcome.longest_over_ms = outcome.longest_over_ms.max(outcome.over_ms);
         let reading = Reading {
             used: used << 20,
             runs: runs.iter().map(usage).collect(),
@@ -127,6 +132,16 @@ fn tasks_that_vary_fortyfold_end_near_their_bound() {
 }
 
 #[test]
+fn runs_that_have_passed_the_limit_together_do_not_stay_there() {
+    for (on_threads, most_ms) in [(true, 300), (false, 10)] {
+        for tasks in [varied(3), vec![task(8000, 155); 2], vec![task(8000, 40); 8]] {
+            let outcome = work_off(tasks, on_threads);
+            assert!(outcome.longest_over_ms <= most_ms && outcome.failed.is_empty(), "{outcome:?}");
+        }
+    }
+}
+
+#[test]
 fn it_soon_learns_that_only_two_tasks_fit_at_once() {
     for on_threads in [true, false] {
         let outcome = work_off((0..200).map(|n| task(100 + n, 130)).collect(), on_threads);
@@ -138,10 +153,10 @@ fn it_soon_learns_that_only_two_tasks_fit_at_once() {
 #[test]
 fn only_a_task_that_does_not_fit_alone_is_given_up() {
     for on_threads in [true, false] {
-        let sizes = [20, 280, 20, 900, 280, 20, 150, 150, 320, 280];
+        let sizes = [20, 280, 20, 900, 280, 20, 150, 150, 320, 280, 305, 306];
         let mut outcome = work_off(sizes.map(|mib| task(2000, mib)).into(), on_threads);
         outcome.failed.sort();
-        assert_eq!(outcome.failed, [320, 900]);
+        assert_eq!(outcome.failed, [306, 320, 900]);
     }
 }
 
@@ -160,8 +175,8 @@ struct Lone {
 
 const FULL: Lone = Lone {
     earlier_runs: 0,
-    own_mib: 638,
-    used_mib: 638,
+    own_mib: 641,
+    used_mib: 641,
     left_mib: [1000, 300],
     taker: Taker::Processes,
     has_panicked: false,
@@ -199,7 +214,7 @@ fn of_the_workers_on_a_machine_the_one_with_the_largest_run_stops_it_and_that_pr
 #[test]
 fn a_run_that_is_crowded_out_of_a_used_process_gets_a_new_one_whatever_it_seems_to_have_taken() {
     for taker in [Taker::Processes, Taker::Thread, Taker::Unknown] {
-        for own_mib in [0, 8, 100, 620, 638] {
+        for own_mib in [0, 8, 100, 620, 641] {
             let fate = Lone { earlier_runs: 1, own_mib, taker, ..FULL }.fate();
             assert_eq!(fate, Some((Cause::Leftovers, true)), "{own_mib}");
         }
@@ -208,7 +223,7 @@ fn a_run_that_is_crowded_out_of_a_used_process_gets_a_new_one_whatever_it_seems_
 
 #[test]
 fn the_first_run_of_a_process_is_blamed_once_it_passes_the_limit_unless_it_has_panicked() {
-    assert_eq!(Lone { own_mib: 630, used_mib: 630, ..FULL }.fate(), None);
+    assert_eq!(Lone { own_mib: 640, used_mib: 640, ..FULL }.fate(), None);
     assert_eq!(FULL.fate(), Some((Cause::Outgrown(640), false)));
     assert_eq!(Lone { has_panicked: true, ..FULL }.fate(), Some((Cause::Error, false)));
 }
