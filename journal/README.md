@@ -92,6 +92,7 @@ All the decisions follow by subject.
 - [Time limits](time-limits.md): a run sets its own, and a process that cannot take a thread back replaces itself.
 - [Wide tasks](wide-tasks.md): they wait at the bank by size, a worker keeps room in rounds that double, and a suspect is one that needs it all.
 - [Tasks' memory](task-memory.md): learnt and not declared, told apart by page faults, and held before it is stopped.
+- [Margins from below the limit](memory-margins.md) on tasks' memory.
 - [Shared bounds](bounds.md): an offer is a result that leaves at once, and only the job's home says what is best.
 - [Goals that run once](goals.md): one owner for each key, and marks in volumes that snapshots only name.
 - [The critical path](critical-path.md): the main job is bound by its chains.
@@ -125,7 +126,9 @@ All the decisions follow by subject.
 - [Where table bytes live](table-storage.md): a checked copy in memory, not a mapped file.
 - [Saving and repairing tables](saving-tables.md): spares for slow copies, repair without a rate, and erasure coding against three copies.
 - [Workers that leave](leaving.md): a copy that can be read but does not count, and what exit code 0 promises.
-- [A disk's condition](disk-conditions.md): why a dead disk stops counting before its fence, and small tables get no grace.
+- [A disk's condition](disk-conditions.md): why a dead disk stops counting before its fence.
+- [No wait before a repair](repair-at-once.md): what the 10 s cost in tables, and saved in copies.
+- [Spot machines](spot-machines.md): a few that last, notice with full-size tables, a third gone at once, and writing off their disks.
 - [One judge of disks](one-judge.md) for exit code 0 and `drain --wait`, and why its reads are rationed.
 - [Losses beyond P7](beyond-p7.md): three machines at once, a notice that is too short, and one that is missed.
 - [Surplus copies](surplus-copies.md): a full disk deletes them, and how that races with a worker that leaves.

@@ -155,6 +155,9 @@ impl Bank {
     pub(super) fn go_on(&mut self, next: Next, mut task: Task) {
         escrows::shed(self, &mut task);
         let (job, fate) = (task.job(), task.escrow().map(|escrow| (escrow, self.fate(escrow))));
+        if next == Next::End && super::rewind::strand_if_in_doubt(self, job) {
+            return self.drop_task(task);
+        }
         let history = task.history.get_or_insert_default();
         match next {
             Next::End if history.replacement == Some(Replacement::Named) => {

@@ -248,6 +248,13 @@ impl Leader {
             Query::JobNamed(name) => {
                 Answer::Jobs(jobs.named(name).and_then(status).into_iter().collect())
             }
+            &Query::Job { job, wait: true }
+            | &Query::Outputs { job, .. }
+            | &Query::Lemmas { job, .. }
+                if jobs.get(jobs.current(job)).is_some_and(|it| it.is_unconfirmed()) =>
+            {
+                Answer::Refused(Refusal::Unconfirmed(jobs.current(job)))
+            }
             Query::Job { job, wait: true } | Query::Attend(job)
                 if jobs.is_awaited(jobs.current(*job)) =>
             {
@@ -388,6 +395,7 @@ impl Leader {
             machines: self.reports.machines(),
             tables_short: self.tables_short(bank),
             tables_lost: self.placer.without_copies(),
+            disks_lost: self.placer.lost_disks(),
             tables_live: bank.catalog.len() as u64,
             table_bytes: bank.catalog.bytes(),
             pins: bank.pins.iter().take(PAGE_ITEMS).map(|(name, ..)| name.into()).collect(),

@@ -82,7 +82,7 @@ impl Search {
         let plan = Plan { tree, work_us, keyed_percent, table_bytes, needle, manner, shuffle };
 
         let walked = tree.answer(tree.root(self.tasks, tables));
-        bench.back_up(&self.backups);
+        bench.back_up(self.backups.backups());
         Ok((Start { plan, tasks: self.tasks, tables }, walked))
     }
 
