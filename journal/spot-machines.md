@@ -21,6 +21,8 @@ The narrowest came out best, so the differences are the machine's noise, and the
 **Copies were not spread evenly** over fewer lasting machines than there are banks. A home without such a disk went through the other banks in order from a random one, so the first bank after a row without any got that whole row's draws:
 by arithmetic, with four at banks 0 to 3 of 16, 13 in 16. The order is now random. The runs above were before that, and only the second had such a row.
 
+With only two domains, `status` counts every table as short of copies, so that number tells an operator nothing in this layout.
+
 `a_job_outlives_all_spot_machines_beside_two_that_last` destroys all spot machines twice, and the job is exact without a backup.
 
 ## Notice with full-size tables
@@ -36,6 +38,26 @@ A link of 0.25 Gbit/s stands for the main job's 2.8 GB a machine at 1 Gbit/s. On
 
 So a whole hand-over takes 2.3 to 2.5 times as long as the link alone. We did not trace that, but a table's copies are made one after another, and one table was on all three. The last row shows that the order is right: each table had a first copy on a
 successor before the notice ran out. At 1 Gbit/s, two minutes of notice suffice for about 6 GB a machine, and 30 s for 1.5 GB. A machine with more can still save the tables that only leavers have, but exits with 1. Nothing was changed.
+
+## A third without notice
+
+`bench weather --kinds loss` destroys a random third at one moment. The search is backed up after each tenth of `--seconds`, and rewinds after waiting a tenth, which at 600 s is the default minute.
+**Its bound is that of every other kind,** the time in which the machines that were there could have done the work once. Allowing for the lost stretch or the wait would have let a slow rewind hide in it. The target is 1.5.
+
+Each figure is one run with 24 machines and tables of 10 to 200 KB, in a development build on four cores of a machine whose load was 100 to 220. Nothing was tuned, and every answer was right. `calm` took 1.10 at 30 s.
+
+| `--seconds` | `--slots`, `--task-ms` | time over the bound, with one rewind | no rewind was needed |
+|---|---|---|---|
+| 600 | 2, 500 | **1.21** (seed 77301) | |
+| 120 | 2, 500 | 1.36, 1.36, 1.55 (77311, 77313, 77314) | 1.12 (77312) |
+| 30 | 2, 250 | 2.34, 2.10 (77322, 77323) | 1.70 (77321) |
+| 30 | 4, 250 | 2.34 (5) | |
+
+The 1.55 and the third row shared their cores with a compiler. Earlier runs of 30 s were starved outright: 2.70 where `calm` took 1.53, and with the default tables of up to 5 MB 3.99 and 4.28, with no rewind. One more of those was abandoned.
+
+**So the target is met at 600 s, by two runs of three at 120 s, and missed at the default 30 s.** Part of a loss does not shrink with the search. By the constants, the fence takes 2.5 s, a backup gives a table 5 s, and a job is named after 3 s more.
+With 3 s since the backup, 3 s of waiting and some 2 s to resume, that is 13 to 19 s, where 1.5 leaves 12. But the runs lost more: at 30 s they did 58 to 76% of their tasks twice. With seed 5 the last whole backup was 30 s old at the rewind, and the job
+had run at three quarters of its rate between backups. We did not trace how long each backup took. To name a job at once when its backup has found a table gone should save 3 s. An optimised build on idle cores is still to be tried.
 
 ## One command for many disks
 
