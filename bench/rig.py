@@ -42,6 +42,7 @@ parser.add_argument("--banks", type=int, default=16, help="with only four, a cha
 parser.add_argument("--replicas", type=int, default=1, help="of each bank; three need more cores")
 parser.add_argument("--shrink", type=float, default=50, help="how many times smaller the tables are")
 parser.add_argument("--mbit", type=float, default=22, help="each machine's link, each way")
+parser.add_argument("--lasting-mbit", type=float, help="makes those that only save tables one failure domain, with such links, and the rest another")
 parser.add_argument("--making", type=float, default=0.9, help="seconds to make a table of the mean size")
 parser.add_argument("--kill-every", type=float, help="seconds between the deaths of machines, which do not return")
 parser.add_argument("--kill-rack", type=float, help="the second at which all machines of one failure domain are killed")
@@ -71,11 +72,20 @@ def subnet(machine: int) -> str:
     return f"10.{128 + machine // 256}.{machine % 256}"
 
 
-def narrow(device: str) -> str:
+def is_lasting(machine: int) -> bool:
+    return bool(args.lasting_mbit and machine >= args.slots)
+
+
+def domain(machine: int) -> str:
+    return "lasting" if is_lasting(machine) else "spot" if args.lasting_mbit else f"rack{rack(machine)}"
+
+
+def narrow(machine: int, device: str) -> str:
+    mbit = args.lasting_mbit if is_lasting(machine) else args.mbit
     between_workers = "match ip protocol 6 0xff match ip src 10.128.0.0/9 match ip dst 10.128.0.0/9"
     return f"""qdisc add dev {device} root handle 1: htb
-        class add dev {device} parent 1: classid 1:1 htb rate {args.mbit}mbit burst 80k cburst 80k quantum 65000
-        qdisc add dev {device} parent 1:1 bfifo limit {int(args.mbit * 50_000)}
+        class add dev {device} parent 1: classid 1:1 htb rate {mbit}mbit burst 80k cburst 80k quantum 65000
+        qdisc add dev {device} parent 1:1 bfifo limit {int(mbit * 50_000)}
         filter add dev {device} parent 1: protocol ip u32 {between_workers} flowid 1:1\n"""
 
 
@@ -99,11 +109,11 @@ def lay_network() -> None:
         for m in MACHINES
     )
     run("ip", "-batch", "-", stdin="link set lo up\naddress add 10.0.0.1/32 dev lo\n" + "".join(links))
-    run("tc", "-batch", "-", stdin="".join(narrow(f"m{m}") for m in MACHINES))
+    run("tc", "-batch", "-", stdin="".join(narrow(m, f"m{m}") for m in MACHINES))
     for m in MACHINES:
         own = f"link set lo up\naddress add {subnet(m)}.2/24 dev eth0\nlink set eth0 up\nroute add default via {subnet(m)}.1\n"
         run(*inside(m), "ip", "-batch", "-", stdin=own)
-        run(*inside(m), "tc", "-batch", "-", stdin=narrow("eth0"))
+        run(*inside(m), "tc", "-batch", "-", stdin=narrow(m, "eth0"))
 
 
 def start_banks() -> None:
@@ -118,7 +128,7 @@ def start_banks() -> None:
 
 def start_worker(m: int) -> subprocess.Popen[bytes]:
     flags = ["--slots=1", "--cores=2"] if m < args.slots else ["--tables-only"]
-    flags += [f"--bank={m % args.banks}", f"--dir={HOME}/m{m}", f"--listen={subnet(m)}.2:7501", f"--domain=rack{rack(m)}"]
+    flags += [f"--bank={m % args.banks}", f"--dir={HOME}/m{m}", f"--listen={subnet(m)}.2:7501", f"--domain={domain(m)}"]
     flags += [f"--host-label=m{m}", f"--cache-name=m{m}", f"--memory-budget={int(4000 / args.shrink)}MB", "--connect-timeout=60s"]
     allocator = "background_thread:false,retain:false,oversize_threshold:1048576"
     return start(*inside(m), args.binary, "worker", *flags, LD_PRELOAD=f"{HOME}/preload.so", _RJEM_MALLOC_CONF=allocator)
