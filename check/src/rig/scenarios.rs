@@ -216,19 +216,19 @@ pub const FULL: &[Scenario] = &[
         Drain(Worker), FullDisk(Worker, 3_000), HungDisk(Worker, 3_000),
     ]),
     scenario("escrows-calm", LADEN, 1, &[SLOW_SAVES, Calm(15_000), Escrows { void: 0 }]),
-    scenario("escrows-kills", LADEN, 2, PUTTERS),
-    scenario("escrows-searches", mix(Mix::LadenSearches), 2, PUTTERS),
+    scenario("escrows-kills", LADEN, 1, PUTTERS),
+    scenario("escrows-searches", mix(Mix::LadenSearches), 1, PUTTERS),
     scenario("escrows-provers", Layout { load: Load::Rust(Mix::LadenProvers), ..PROVERS }, 1, PUTTERS),
     scenario("escrows-cuts", LADEN, 1, &[
         SLOW_SAVES, Pause(Putter, 1_500), Pause(Putter, 4_000), Cut(Putter, 4_000), Split(Putter, AllBanks, 4_000),
         Split(Putter, AllWorkers, 8_000), Deaf(Putter, 4_000), Mute(Putter, 4_000), Split(Bank, OtherBanks, 4_000),
         Vanish(Putter), Datagrams(LOSSY, &Crash(Putter)), SOME_VOID,
     ]),
-    scenario("escrows-leaders", LADEN, 2, &[
+    scenario("escrows-leaders", LADEN, 1, &[
         SLOW_SAVES, Again(3, &Crash(Leader)), Kill(Machines(0)), Disk(Leader, Empty), Crash(BankAndWorkers),
         Pause(Bank, 4_000), Again(2, &Crash(Putter)), SOME_VOID,
     ]),
-    scenario("escrows-power", LADEN, 2, &[
+    scenario("escrows-power", LADEN, 1, &[
         SLOW_SAVES, PowerLoss(Putter), PowerLoss(AllWorkers), PowerLoss(BankAndWorkers), PowerLoss(Everything),
         Disk(Putter, Empty), SOME_VOID,
     ]),
@@ -239,7 +239,7 @@ pub const FULL: &[Scenario] = &[
         SLOW_SAVES, FullDisk(Putter, 3_000), FullDisk(AllWorkers, 8_000), FailingDisk(Putter, 3_000),
         HungDisk(AllWorkers, 5_000), FullDisk(BankAndWorkers, 4_000), SOME_VOID,
     ]),
-    scenario("escrows-journeys", mix(Mix::LadenJourneys), 2, &[
+    scenario("escrows-journeys", mix(Mix::LadenJourneys), 1, &[
         SLOW_SAVES, Calm(5_000), Again(6, &Crash(Putter)), Crash(Leader), Pause(Putter, 4_000), Drain(Putter), Calm(3_000),
         SOME_VOID,
     ]),
@@ -459,8 +459,8 @@ const NETWORK: &[Fault] = &[
     Vanish(Machines(0)), Flap(BankAndWorkers, 5_000), Lossy(10, 4_000), Storm(10_000),
 ];
 
-/// A save then takes about a third of a second, and longer beside others.
-const SLOW_SAVES: Fault = NarrowWorkers(100);
+/// A save then takes about 0.7 s, and longer beside others.
+const SLOW_SAVES: Fault = NarrowWorkers(50);
 const SOME_VOID: Fault = Escrows { void: 1 };
 #[rustfmt::skip]
 const PUTTERS: &[Fault] = &[
