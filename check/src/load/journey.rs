@@ -142,12 +142,9 @@ impl Run {
             cx.emit(&left)?;
         }
         let Some(rest) = left.checked_sub(1) else { return Ok(()) };
-        let table = match rng.bool() {
-            true => Some(Table::put(laden::len(rng), |bytes, _| cx.put(bytes))?),
-            false => table,
-        };
-        table.iter().for_each(|table| laden::note(record::unique_number(), table.seed));
-        let next = self.task(Part::Hop { left: rest, table });
+        let new = rng.bool().then(|| Table::put(laden::len(rng), |bytes, _| cx.put(bytes)));
+        let new = new.transpose()?.inspect(|it| laden::note(record::unique_number(), it.seed));
+        let next = self.task(Part::Hop { left: rest, table: new.or(table) });
         match left % 10 {
             0 => cx.scope(&self.task(Part::Landed(left)), |cx| cx.spawn_at(away(), &next)),
             _ => cx.spawn_at(away(), &next),

@@ -197,7 +197,7 @@ impl Cluster {
         self.poll(3 * SECOND, Duration::from_micros(200), |c| c.seen.last_putter.0 > now)?;
         let worker = self.seen.last_putter.1.trim_end_matches(PROVER);
         let putter = self.nodes.iter().position(|node| node.name == worker);
-        std::thread::sleep(Duration::from_millis(self.rng.u64(..120)));
+        std::thread::sleep(Duration::from_millis(self.rng.u64(50..500)));
         Ok(putter)
     }
 
