@@ -137,6 +137,10 @@ pub enum Entry {
         run: RunNumber,
         allowed: Time,
     },
+    /// That call has returned in a laden job, where it first waits for the run's tables to be saved.
+    LimitSet {
+        run: RunNumber,
+    },
     /// A run is of the task that another named in its limit.
     Replaces {
         run: RunNumber,

@@ -89,11 +89,16 @@ fn bounds_are_exact(history: &History, report: &mut Report) {
 
 fn limits_hold(history: &History, report: &mut Report) {
     let mut deadlines = HashMap::new();
+    let set_at: HashMap<_, _> = HashMap::from_iter(history.lines.iter().filter_map(|line| {
+        let Entry::LimitSet { run } = line.entry else { return None };
+        Some((run, line.at))
+    }));
     for line in history.lines {
         let &Entry::Limited { run, allowed } = &line.entry else { continue };
         deadlines.insert(run, line.at + allowed);
         let Some(until) = history.runs.get(&run).map(|run| run.until) else { continue };
-        let over = history.timeline.longest_healed(line.at + allowed, until);
+        let since = set_at.get(&run).copied().unwrap_or(line.at);
+        let over = history.timeline.longest_healed(since + allowed, until);
         if over > DONE_WITHIN && history.counted.contains(&run) {
             let what = format!("run {run} counted, {} s over its limit", seconds(over));
             report.broken(Promise::Service, until, what);

@@ -232,6 +232,9 @@ impl Run {
         record::write(Entry::Limited { run, allowed: allowed_ms * 1000 });
         let instead = Seek { part: Part::Replaces(run), ..self.task.clone() };
         cx.limit(Duration::from_millis(allowed_ms), &instead)?;
+        if self.task.is_laden {
+            record::write(Entry::LimitSet { run });
+        }
         self.count(cx)?;
         match self.rng.u8(..4) {
             _ if hangs => self.hang(),
