@@ -31,6 +31,8 @@ pub struct Early(Vec<Step>, Option<TableRef>);
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Step {
     Put,
+    /// Of a table that a hold could take.
+    PutSmall,
     Write,
     StartAndFinish,
     PutFile(PathBuf),
@@ -97,6 +99,7 @@ impl Task for Early {
         for step in steps {
             match step {
                 Put => table = Some(cx.put(vec![7; LEN])?),
+                PutSmall => table = Some(cx.put(vec![7; 100_000])?),
                 Write => {
                     let mut writer = cx.writer();
                     writer.write_all(&vec![7; LEN])?;
@@ -252,6 +255,18 @@ fn a_job_ends_though_none_of_its_tables_can_be_saved_and_their_saves_stop() {
     expect_reads(&stuck.submit("own", vec![Put, Read, Pause(vec![Spawn(Vec::new())])]), 1);
     stuck.up.expect_no_tables(&stuck.client);
     within(30, "no put waits", || !stuck.up.run("status").stdout.contains("operator"));
+}
+
+#[test]
+fn no_task_is_held_for_a_table_whose_save_must_share_the_link_with_large_ones() {
+    let stuck = Stuck::new("");
+    let (child, gate) = (stuck.trace("child"), Gate::new(&stuck.turn, "gate"));
+    let next = Spawn(vec![Note(child.clone()), Wait(gate.clone())]);
+    let job = stuck.submit("job", vec![Put, Keep, PutSmall, next]);
+    child.first();
+    assert_eq!(total(&stuck.client, |it| it.totals.escrows_opened), 1);
+    gate.open();
+    done(&job);
 }
 
 #[test]
