@@ -95,6 +95,8 @@ struct Seen {
     /// Jobs without a verdict, but for the slow ones, and the process that waits for each.
     open_jobs: HashMap<JobNumber, usize>,
     confirmed: HashSet<JobNumber>,
+    /// Whether the load is laden. A job whose tasks are replaced is then a slow one: each is tried for as long as the job has run.
+    is_laden: bool,
     /// When each job with a task that always errs was submitted.
     doomed: HashMap<JobNumber, Time>,
     /// The highest task of each job that has begun. Reruns do not raise it.
@@ -136,6 +138,7 @@ impl Cluster {
         }
         system("mount -t tmpfs rig /run", "")?;
         system("mount -t tmpfs rig /dev/shm", "")?;
+        let is_laden = matches!(layout.load, Load::Rust(mix) if mix.is_laden());
         let mut cluster = Cluster {
             layout,
             banks: layout.banks - u16::from(layout.grows),
@@ -143,7 +146,7 @@ impl Cluster {
             rng: Rng::with_seed(seed),
             bin: bin.to_owned(),
             reader: Reader::new(Path::new("record")),
-            seen: Seen::default(),
+            seen: Seen { is_laden, ..Seen::default() },
         };
         cluster.allback(&["credentials", "credentials"])?;
         cluster.plan()?;
@@ -714,6 +717,7 @@ impl Seen {
                 self.answers.extend(banks.iter().map(|bank| (bank.id, bank.clone())));
                 self.banks = (at, banks);
             }
+            Entry::Submitting { shape: Shape::Fallback, .. } if self.is_laden => {}
             Entry::Submitting { job, shape, size, .. } if shape != Shape::Slow => {
                 if shape == Shape::Lingering {
                     self.lingering.insert(job, (size - 1, None));
