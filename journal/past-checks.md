@@ -408,3 +408,21 @@ With seed 228339038, nine at a time on 32 quiet cores, 161 of 164 scenarios pass
 At 451de958, `hung-disks` reported 155 violations of P1, and more of P2 and P3. The first came before any fault. Two jobs' results named the same run, which two workers had begun in the same microsecond.
 `fastrand` seeds each thread from the clock and the thread's number, so those two threads drew the same 194 numbers. With one worker's numbers told apart, the same record passed the same judge.
 Runs are now numbered by the system's randomness.
+
+## Escrows
+
+The fourteen scenarios of escrows ran at 80f22193, optimised, six at a time on eight cores of a machine with a load average of 120 to 330.
+They did 8,404 jobs under 94 faults, and opened 5,369 escrows, of which 49 were void. No count, result or continuation was wrong, and no table was missing or freed early.
+**Thirteen of them failed,** none for a wrong answer:
+
+| what | why |
+|---|---|
+| 56 stalls or late verdicts, of up to 9.9 s, some with no fault | A put that returns at once no longer slows its job, so saves pile up on links of 6 MB/s: a `map` waited for up to 16 s. Those stalls that were looked at fit a *held* table that is saved behind them. How much the machine's load adds is not known. |
+| An offer was not heard in 5 s | Probably the same. |
+| Six scenarios ended early, as stuck | In the four that were looked at, a job's tasks were being tried for as long as it had run, which is right. The rig now does not wait for such a job. The judge still does. |
+| Runs counted long after their time limit | `limit` first waits for the run's saves, as documented. For a laden run the judge now counts from its return. |
+| A job with replacements failed | It had work at a bank that was written off. That rule had never met a write-off. |
+| No escrow was void, once | Few are: most are paid or firm within a second. |
+
+A table of 64 KiB or more is now never held beside an early save. That did not end the stalls: in three scenarios, under a higher load, there were 6 where there had been 15, of up to 6.7 s.
+Smaller tables are still held, and a save may begin after a hold. On links twice as wide, and with fewer escrows, `quick-escrows` had passed.

@@ -48,6 +48,8 @@ pub fn judge(history: &History, report: &mut Report) {
     for (number, job) in &history.jobs {
         if let Some(Shape::Parked | Shape::Fallback) = job.shape
             && let Some((at, Verdict::Failed { reason })) = job.first_verdict()
+            // Whether a write-off may fail it is judged as for any job.
+            && !(history.write_off.is_some() && reason.contains("which was written off"))
         {
             report.broken(Promise::P6, at, format!("job {number} was to go on, but: {reason}"));
         }
