@@ -413,7 +413,7 @@ impl Storm {
         let world = &mut self.world;
         world.shared.last_putter.set(None);
         while world.shared.last_putter.get().is_none() && world.step(end) {}
-        let Some(putter) = world.shared.last_putter.get().filter(|_| one_in(rng, 2)) else {
+        let Some(putter) = world.shared.last_putter.get().filter(|_| !one_in(rng, 4)) else {
             return;
         };
         let save = world.shape.early_save_time.unwrap_or_default();

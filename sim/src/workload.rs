@@ -114,7 +114,7 @@ pub(crate) fn draw_relays(world: &mut World, rng: &mut Rng, span: Duration) {
 
 /// Gives `world` jobs of every kind in which many tasks put a large table, and pass it on.
 pub(crate) fn draw_putters(world: &mut World, rng: &mut Rng, span: Duration) {
-    for _ in 0..pick(rng, &[2, 6, 14]) {
+    for _ in 0..pick(rng, &[4, 12, 30]) {
         let style = Style {
             large_rarity: pick(rng, &[1, 2, 5]),
             flush_rarity: pick(rng, &[8, NEVER, NEVER]),

@@ -1,6 +1,10 @@
 //! A fixed sample of seeds, sized by the cores present.
 
-use allback_sim::{Report, gamble, garbage, garble, interrupt, run_seeds, simulate, weather};
+use std::panic::RefUnwindSafe;
+
+use allback_sim::{
+    ESCROWS, Report, gamble, garbage, garble, interrupt, run_seeds, simulate, weather,
+};
 
 #[test]
 fn every_promise_holds_through_random_faults() {
@@ -17,6 +21,25 @@ fn every_promise_holds_through_random_faults() {
 fn every_promise_holds_with_a_scheduler_that_chooses_at_random() {
     let report = run(300, gamble);
     assert!(report.loans > report.seeds && report.fences > report.seeds / 2, "{report:#?}");
+}
+
+#[test]
+fn every_promise_holds_while_putters_die_before_their_tables_are_saved() {
+    let report = run(300, |seed, trace| simulate(seed | ESCROWS, trace));
+    let Report { opened_escrows, firm_escrows, paid_escrows, nested_escrows, .. } = report;
+    let common = [opened_escrows, firm_escrows, paid_escrows, nested_escrows, report.settlings];
+    assert!(common.iter().all(|&times| times > report.seeds), "{report:#?}");
+    let rare = [report.void_escrows, report.given_up_saves];
+    assert!(rare.iter().all(|&times| times > report.seeds / 4), "{report:#?}");
+}
+
+#[test]
+fn escrows_are_exact_through_cuts_removals_notices_and_limits() {
+    let storms = [interrupt, allback_sim::dwindle, allback_sim::turnover, allback_sim::besiege];
+    for storm in storms {
+        let report = run(20, |seed, trace| storm(seed | ESCROWS, trace));
+        assert!(report.opened_escrows > report.seeds && report.void_escrows > 0, "{report:#?}");
+    }
 }
 
 #[test]
@@ -52,6 +75,9 @@ fn a_seed_replays_exactly() {
     for seed in 0..40 {
         assert_eq!(simulate(seed, false), simulate(seed, false), "seed {seed}");
     }
+    for seed in ESCROWS..ESCROWS + 10 {
+        assert_eq!(simulate(seed, false), simulate(seed, false), "seed {seed}");
+    }
     assert_ne!(simulate(1, false).trail, simulate(2, false).trail);
 }
 
@@ -79,7 +105,7 @@ fn no_frame_or_datagram_crashes_a_worker() {
     assert!(rare.iter().all(|&times| times > report.seeds / 2), "few loans: {report:#?}");
 }
 
-fn run(per_core: u64, test: fn(u64, bool) -> Report) -> Report {
+fn run(per_core: u64, test: impl Fn(u64, bool) -> Report + Sync + RefUnwindSafe) -> Report {
     let cores = std::thread::available_parallelism().map_or(1, usize::from).min(16);
     let (report, failures) = run_seeds(0..per_core * cores as u64, cores, 5, test);
     assert!(failures.is_empty(), "replay with `allback-sim --seed N --trace`: {failures:#?}");

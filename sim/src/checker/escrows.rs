@@ -1,6 +1,7 @@
 //! The promise of early puts: a table that could be lost with its putter is named only inside an escrow.
 
 use allback_bank::Bank;
+use allback_protocol::link::Time;
 use allback_protocol::{TableId, WorkerId};
 
 use super::Checker;
@@ -18,6 +19,11 @@ impl Checker {
         let is_safe = !self.unsaved.contains(&table) || self.is_lost(table.home());
         let why = format_args!("escrow: table {table} was accepted before it was saved");
         self.demand(is_safe || !self.is_live(holder), why);
+    }
+
+    /// A worker that is leaving finishes its saves first, and takes no task meanwhile. Its drain is a fault until `then`.
+    pub fn drains_until(&mut self, then: Time) {
+        self.healed_at = self.healed_at.map(|at| at.max(then));
     }
 
     pub(super) fn note_saves(&mut self, bank: &Bank) {

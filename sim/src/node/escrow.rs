@@ -151,7 +151,7 @@ impl Doubter<'_> {
                     }
                 }
             };
-            if !node.off_the_clock(slot, answer).await {
+            if !node.off_the_clock(slot, node.out_of_slot(slot, answer)).await {
                 return Err(Stop::Hindered);
             }
             node.state().worker.escrows().note_firm(escrow);
@@ -267,6 +267,7 @@ impl Doubter<'_> {
             }
             !table.is_doubtful()
         };
+        let is_saved = node.out_of_slot(self.slot, is_saved);
         if node.off_the_clock(self.slot, is_saved).await { Ok(()) } else { Err(Stop::Hindered) }
     }
 
