@@ -33,8 +33,6 @@ pub(super) struct Idleness {
 pub(crate) struct WorkerView {
     pub id: WorkerId,
     pub idle_slots: usize,
-    /// Those of them that tasks of several slots have left while they wait. No other such task is given one.
-    pub left_by_large: usize,
     /// How many runs have begun on its machine.
     pub runs: u64,
     pub waiting: Vec<Requirement>,
@@ -62,13 +60,11 @@ impl Checker {
         let held = workers.iter().flat_map(|it| &it.waiting).copied();
         let waiting = BTreeSet::from_iter(queued.chain(held));
         let before = std::mem::take(&mut self.idleness.since);
-        for &WorkerView { id, idle_slots, left_by_large, runs, .. } in workers {
+        for &WorkerView { id, idle_slots, runs, .. } in workers {
             // Tasks that take no time leave the slots empty at every look, though each has had one since the last.
             let begun = runs - self.idleness.runs.insert(id, runs).unwrap_or(runs);
             let idle_slots = idle_slots.saturating_sub(begun as usize);
-            let kept_from = |of: &Requirement| if of.extra_slots > 0 { left_by_large } else { 0 };
-            for &of in waiting.iter().filter(|of| of.slots() as usize + kept_from(of) <= idle_slots)
-            {
+            for &of in waiting.iter().filter(|of| of.slots() as usize <= idle_slots) {
                 if self.state.bank(id.bank).trusts(id, of.kind) {
                     let since = before.get(&(id, of)).copied().unwrap_or(now);
                     let waited = now - since;

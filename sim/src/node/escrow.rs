@@ -81,10 +81,10 @@ impl Doubter<'_> {
         if self.node.is_saving(table.table()) {
             return Ok(true);
         }
+        let news = self.news_within(IN_SLOT_PATIENCE, table.table(), |_| true);
         if let Doubt::Input = doubt
             && one_in(&mut self.node.shared.rng(), 2)
-            && let Some(News::UnderWay(putter)) =
-                self.news_within(IN_SLOT_PATIENCE, table.table(), |_| true).await
+            && let Some(News::UnderWay(putter)) = self.node.off_the_clock(self.slot, news).await
             && self.with_own_run(|worker, run| {
                 let now = self.node.now();
                 worker.readers().follow_putter(run, (table, 8 << 20), putter, Duration::ZERO, now)
