@@ -64,6 +64,7 @@ All the decisions follow by subject.
 - [A frontier on disk](spill.md): sorted runs, and credit that goes home unread.
 - [Holdings](holdings.md): one sum and a count for all that waits, so that a cancellation reads no task.
 - [Escrows in a bank](escrows-in-a-bank.md): three fates, and why even a warning waits in the pen.
+- [Escrows in the simulator](escrows-in-the-simulator.md): a save is no work, and faults follow putters.
 - [The parts of a bank](bank-parts.md), and one budget for deferred work.
 - [Plain names](names.md), with a key to the older words of this journal.
 - [What a commit costs a bank](bank-cpu.md): mostly wake-ups, so commits share entries.

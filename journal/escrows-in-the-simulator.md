@@ -1,0 +1,35 @@
+# Escrows in the simulator
+
+Escrows are the code most able to give a wrong `done`, and the model has neither loans, cuts nor removals. So the simulator's tasks make early puts through the real worker's state.
+
+## Decisions
+
+**A bit of the seed, not a kind of run.** `--escrows` sets the top bit, so every storm meets escrows, and all other seeds draw what they did before.
+
+**The thread's rules are copied.** The real ones block a thread and need a store, and simulated threads are futures. The price is that a mistake in the real copy shows only on real processes.
+
+**A table is checked where it is accepted.** The checker lists the early puts that no bank has on record. None may come to a run outside an escrow, to a run that has settled, to a result or to a client.
+That needs no death. It caught a firm escrow inside an open one at the seventh seed.
+
+**A save is no work.** One save in 60 takes 9 s, longer than P5 allows, and counts as work only while a run waits for some save. So a verdict that waits for one fails.
+
+**Faults follow putters.** The storm waits until a run ends in an escrow, and strikes that worker within 5 ms, 50 ms or a save's time. A seed has about 44 escrows: 38 firm, 3 paid and 2 void. A third are nested.
+
+## What failed
+
+No count or result was wrong. Four failures were mistakes of the simulator:
+
+| seen as | cause |
+|---|---|
+| An honest job was late beside a hostile one | Runs kept their slots while they waited for saves. Real ones leave them. |
+| A job was done, or a continuation ran, without a flushed child | A run asked about a save on the clock of its time limit, and timed out before its flush. A real one asks off the clock. |
+| A worker left without cause | A task had kept a table whose save was given up. That is a cause. |
+| Nothing ran for 5 s | The only worker was draining, and finished a save of 9 s first. A drain is a fault until it ends. |
+
+One is not explained. In one seed, a task of two slots waited for over 2 s beside two idle slots, while three runs on the only worker waited for saves of 9 s. The worker was in another bank than the job's home.
+Two guesses were wrong: that a waiting run had several slots, and that `free_slots` in the bank must count the slots which waiting runs have left.
+
+## Planted bugs
+
+Fifteen in `sim/planted/escrows` were each caught within 70 seeds, thirteen within 13. They were tried in one build, with a switch for each.
+A sixteenth, a void member that finishes without warning its own scope, outlasted about 100 seeds. A story of the bank catches it.
