@@ -426,3 +426,5 @@ They did 8,404 jobs under 94 faults, and opened 5,369 escrows, of which 49 were 
 
 A table of 64 KiB or more is now never held beside an early save. That did not end the stalls: in three scenarios, under a higher load, there were 6 where there had been 15, of up to 6.7 s.
 Smaller tables are still held, and a save may begin after a hold. On links twice as wide, and with fewer escrows, `quick-escrows` had passed.
+
+With a planted bug, by which a void escrow's counters count as well, `escrows-kills` broke P6 in 22 jobs. The second witness said nothing, since it does not cover counters.
