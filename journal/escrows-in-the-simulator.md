@@ -26,7 +26,8 @@ No count or result was wrong. Four failures were mistakes of the simulator:
 | A worker left without cause | A task had kept a table whose save was given up. That is a cause. |
 | Nothing ran for 5 s | The only worker was draining, and finished a save of 9 s first. A drain is a fault until it ends. |
 
-One is not explained. In one seed, a task of two slots waited for over 2 s beside two idle slots, while three runs on the only worker waited for saves of 9 s. The worker was in another bank than the job's home.
+One is not explained. In 2 of about 1,800 seeds, a task of several slots waited for over 2 s beside enough idle ones, while runs on the only worker, which had four, waited for slow saves.
+Perhaps a wider task was first in the worker's line, and let small tasks pass but no large one.
 Two guesses were wrong: that a waiting run had several slots, and that `free_slots` in the bank must count the slots which waiting runs have left.
 
 ## Planted bugs
