@@ -44,6 +44,7 @@ HARMLESS = {
     "base64": "_[ab](32|85).*",
     "cloudpickle": "_DYNAMIC_CLASS_TRACKER_.*",
     "concurrent": "_system_limit.* _threads_.* (Process|Thread)PoolExecutor",
+    "importlib": "_epoch",
     "inspect": "_filesbymodname modulesbyfile",
     "multiprocessing": """ORIGINAL_DIR _actual_context _heap _current_process _children _rand
         _.*_registry <ResourceTracker> <ForkServer>""",

@@ -94,6 +94,7 @@ CHANGES = [
     ("import sympy", "sympy.Symbol.is_commutative = property(bool); check()", "str(sympy.S('x'))", "sympy"),
 ]  # fmt: skip
 SOUND = [
+    ("import importlib", "importlib.invalidate_caches(); check()", "importlib.__name__"),
     (Z3 + "define()", "check()", FAC),
     (Z3 + "define()", "check()\n    z3.Int('later')", FAC),
     (Z3 + "define()\ndef main():\n check()\n z3.Int('later')", "main()", FAC),
