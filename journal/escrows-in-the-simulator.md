@@ -26,8 +26,11 @@ No count or result was wrong. Four failures were mistakes of the simulator:
 | A worker left without cause | A task had kept a table whose save was given up. That is a cause. |
 | Nothing ran for 5 s | The only worker was draining, and finished a save of 9 s first. A drain is a fault until it ends. |
 
-One is not explained. In 2 of about 1,800 seeds, a task of several slots waited for over 2 s beside enough idle ones, while runs on the only worker, which had four, waited for slow saves.
-Perhaps a wider task was first in the worker's line, and let small tasks pass but no large one.
+A fifth was the checker's. In 2 of about 1,800 seeds, a task of several slots waited for over 2 s beside enough idle ones, while runs on the only worker, which had four, waited for slow saves.
+In both traces the last wide task that the worker got was wider than the idle slots: four beside three, and three beside two. It came just after a long run had begun.
+Such a task is first in the worker's line, and lets small tasks pass but no large one. The checker excused its slots only while small tasks were kept out too.
+It now counts them as idle for tasks of one slot, and for no wider one while the first in line does not fit. Letting narrower tasks pass would use those slots, but could starve the widest.
+This was read from the traces. The two seeds had moved by then, so they were not replayed with the new rule.
 Two guesses were wrong: that a waiting run had several slots, and that `free_slots` in the bank must count the slots which waiting runs have left.
 
 ## Planted bugs

@@ -33,6 +33,8 @@ pub(super) struct Idleness {
 pub(crate) struct WorkerView {
     pub id: WorkerId,
     pub idle_slots: usize,
+    /// Whether a task that needs more than those is next in line. They are then idle only for tasks of one slot.
+    pub is_gathering: bool,
     /// How many runs have begun on its machine.
     pub runs: u64,
     pub waiting: Vec<Requirement>,
@@ -60,11 +62,12 @@ impl Checker {
         let held = workers.iter().flat_map(|it| &it.waiting).copied();
         let waiting = BTreeSet::from_iter(queued.chain(held));
         let before = std::mem::take(&mut self.idleness.since);
-        for &WorkerView { id, idle_slots, runs, .. } in workers {
+        for &WorkerView { id, idle_slots, is_gathering, runs, .. } in workers {
             // Tasks that take no time leave the slots empty at every look, though each has had one since the last.
             let begun = runs - self.idleness.runs.insert(id, runs).unwrap_or(runs);
             let idle_slots = idle_slots.saturating_sub(begun as usize);
-            for &of in waiting.iter().filter(|of| of.slots() as usize <= idle_slots) {
+            let widest = if is_gathering { idle_slots.min(1) } else { idle_slots };
+            for &of in waiting.iter().filter(|of| of.slots() as usize <= widest) {
                 if self.state.bank(id.bank).trusts(id, of.kind) {
                     let since = before.get(&(id, of)).copied().unwrap_or(now);
                     let waited = now - since;

@@ -19,6 +19,12 @@ impl Worker {
         self.free_slots().saturating_sub(self.tasks.queue().len())
     }
 
+    /// Whether the first of its large tasks needs more slots than are idle. Small tasks may pass it, but no large one.
+    pub fn is_gathering_slots(&self) -> bool {
+        let first = self.tasks.room().line().next();
+        first.is_some_and(|(_, needs)| needs.least.slots() as usize > self.idle_slots())
+    }
+
     /// The tasks that lack a slot. It looks at every task.
     pub fn backlogs(&self) -> Vec<Backlog> {
         if has_any(self) { self.tasks.backlogs() } else { Vec::new() }
