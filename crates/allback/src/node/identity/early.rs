@@ -6,11 +6,23 @@ use std::time::{Duration, Instant};
 use allback_protocol::TableId;
 use allback_protocol::tables::Likeness;
 use allback_store::{SaveNews, StoreError, Unsaved};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 use super::Identity;
 use super::tables::{ROOM_PATIENCE, SAVE_RETRY};
 use crate::Error;
+
+/// More would end no sooner, and would leave little of the link to the saves that tasks stand idle for.
+const SAVES_AT_ONCE: usize = 2;
+
+/// A worker's early saves take these in the order of their puts.
+pub(super) struct Turns(Semaphore);
+
+impl Default for Turns {
+    fn default() -> Turns {
+        Turns(Semaphore::new(SAVES_AT_ONCE))
+    }
+}
 
 /// The save of a table whose put has returned. It goes on if this is dropped.
 #[derive(Clone)]
@@ -85,7 +97,10 @@ impl Identity {
     ) -> Result<Likeness, StoreError> {
         let began = Instant::now();
         loop {
-            match self.store.save_for_likeness(table, unsaved.bytes().clone()).await {
+            let turn = self.early_turns.0.acquire().await;
+            let outcome = self.store.save_for_likeness(table, unsaved.bytes().clone()).await;
+            drop(turn);
+            match outcome {
                 Err(full @ StoreError::TablesFull { .. }) => {
                     // This save takes no turn at the disks, so later ones had better.
                     self.with(|state, now| state.worker.puts().note_short_of_room(now));

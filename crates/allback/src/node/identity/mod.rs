@@ -66,6 +66,7 @@ pub(crate) struct Identity {
     /// Wakes the tasks that wait for bytes, one of which may have been abandoned.
     abandonment: Notify,
     ended: watch::Sender<bool>,
+    early_turns: early::Turns,
 }
 
 pub(crate) struct State {
@@ -130,6 +131,7 @@ impl Identity {
             slot_is_free: Notify::new(),
             abandonment: Notify::new(),
             ended: watch::Sender::new(false),
+            early_turns: early::Turns::default(),
             pool,
         })
     }
