@@ -425,6 +425,11 @@ They did 8,404 jobs under 94 faults, and opened 5,369 escrows, of which 49 were 
 | No escrow was void, once | Few are: most are paid or firm within a second. |
 
 A table of 64 KiB or more is now never held beside an early save. That did not end the stalls: in three scenarios, under a higher load, there were 6 where there had been 15, of up to 6.7 s.
-Smaller tables are still held, and a save may begin after a hold. On links twice as wide, and with fewer escrows, `quick-escrows` had passed.
+Smaller tables are still held, and a save may begin after a hold. On links twice as wide, and with fewer escrows, the shortest scenario, now `escrows-brief`, had passed.
+
+On a machine with a load of 70, `escrows-calm` passed, `escrows-brief` stalled for 7.9 s, and `escrows-write-off` for 5.2 s. So the load was not the whole cause. In the first, a run had put a table and was held.
+The allowance for held tables assumes that they get the link. But a worker could have 32 early saves under way, each with its own connections. They now take turns, two at a time.
+After that `escrows-brief` passed, and `escrows-kills` had stalls of 5.0 and 5.5 s, in one run each. **So P5 is still missed there.** What reaches a disk from other workers takes no turns, and nor do puts that wait.
+The cure may be to let escrows take over from holds whenever a link is busy, or to have disks serve awaited saves first. Until then `escrows-brief` is among the known issues' tests, unchanged, and not among those that must pass.
 
 With a planted bug, by which a void escrow's counters count as well, `escrows-kills` broke P6 in 22 jobs. The second witness said nothing, since it does not cover counters.
