@@ -429,7 +429,7 @@ Smaller tables are still held, and a save may begin after a hold. On links twice
 
 On a machine with a load of 70, `escrows-calm` passed, `escrows-brief` stalled for 7.9 s, and `escrows-write-off` for 5.2 s. So the load was not the whole cause. In the first, a run had put a table and was held.
 The allowance for held tables assumes that they get the link. But a worker could have 32 early saves under way, each with its own connections. They now take turns, two at a time.
-After that `escrows-brief` passed, and `escrows-kills` had stalls of 5.0 and 5.5 s, in one run each. **So P5 is still missed there.** What reaches a disk from other workers takes no turns, and nor do puts that wait.
+After that `escrows-brief` passed, and `escrows-kills` had stalls of 5.0 and 5.5 s, and `escrows-write-off` two of 7.7 s, in one run each. Those were not traced. **So P5 is still missed there.** What reaches a disk from other workers takes no turns, and nor do puts that wait.
 The cure may be to let escrows take over from holds whenever a link is busy, or to have disks serve awaited saves first. Until then `escrows-brief` is among the known issues' tests, unchanged, and not among those that must pass.
 
 With a planted bug, by which a void escrow's counters count as well, `escrows-kills` broke P6 in 22 jobs. The second witness said nothing, since it does not cover counters.
