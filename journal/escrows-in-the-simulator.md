@@ -30,7 +30,9 @@ A fifth was the checker's. In 2 of about 1,800 seeds, a task of several slots wa
 In both traces the last wide task that the worker got was wider than the idle slots: four beside three, and three beside two. It came just after a long run had begun.
 Such a task is first in the worker's line, and lets small tasks pass but no large one. The checker excused its slots only while small tasks were kept out too.
 It now counts them as idle for tasks of one slot, and for no wider one while the first in line does not fit. Letting narrower tasks pass would use those slots, but could starve the widest.
-This was read from the traces. The two seeds had moved by then, so they were not replayed with the new rule.
+Two later seeds showed the worker's line itself: in 564 the first needed four slots beside three idle ones, and in 629 it was a task of one slot that was not admitted beside a waiting run.
+
+One is not explained. With `--escrows --hostile`, seed 91, an honest job is not done within 5 s, with no fault, while other jobs wait for slow saves.
 Two guesses were wrong: that a waiting run had several slots, and that `free_slots` in the bank must count the slots which waiting runs have left.
 
 ## Planted bugs

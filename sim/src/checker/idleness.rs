@@ -33,7 +33,7 @@ pub(super) struct Idleness {
 pub(crate) struct WorkerView {
     pub id: WorkerId,
     pub idle_slots: usize,
-    /// Whether a task that needs more than those is next in line. They are then idle only for tasks of one slot.
+    /// Whether a task that needs more than those, or the whole worker, is next in line. They are then idle only for tasks of one slot.
     pub is_gathering: bool,
     /// How many runs have begun on its machine.
     pub runs: u64,

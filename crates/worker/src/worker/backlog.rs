@@ -2,6 +2,7 @@
 
 use allback_protocol::link::Time;
 use allback_protocol::opening::{Backlog, Opening};
+use allback_protocol::size::Needs;
 use allback_sched::tuning::CENSUS_INTERVALS;
 
 use super::Worker;
@@ -19,10 +20,12 @@ impl Worker {
         self.free_slots().saturating_sub(self.tasks.queue().len())
     }
 
-    /// Whether the first of its large tasks needs more slots than are idle. Small tasks may pass it, but no large one.
+    /// Whether the first of its large tasks needs more slots than are idle, or all runs to end. Small tasks may pass it, but no large one.
     pub fn is_gathering_slots(&self) -> bool {
-        let first = self.tasks.room().line().next();
-        first.is_some_and(|(_, needs)| needs.least.slots() as usize > self.idle_slots())
+        let room = self.tasks.room();
+        let is_wider = |(_, needs): (_, Needs)| needs.least.slots() as usize > self.idle_slots();
+        room.line().next().is_some_and(is_wider)
+            || room.is_wanted_whole() && self.tasks.running() > 0
     }
 
     /// The tasks that lack a slot. It looks at every task.
