@@ -32,6 +32,9 @@ Such a task is first in the worker's line, and lets small tasks pass but no larg
 It now counts them as idle for tasks of one slot, and for no wider one while the first in line does not fit. Letting narrower tasks pass would use those slots, but could starve the widest.
 Two later seeds showed the worker's line itself: in 564 the first needed four slots beside three idle ones, and in 629 it was a task of one slot that was not admitted beside a waiting run.
 
+In seed 767 a task seemed to forget its checkpoint. A bank that had been away ran the copy from an earlier escrow, after its parent had run again and the new copy had saved one.
+A run in an escrow is now held only to the checkpoints of a task that saved one in that escrow.
+
 One is not explained. With `--escrows --hostile`, seed 91, an honest job is not done within 5 s, with no fault, while other jobs wait for slow saves.
 Two guesses were wrong: that a waiting run had several slots, and that `free_slots` in the bank must count the slots which waiting runs have left.
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use allback_protocol::link::Time;
 use allback_protocol::status::{JobStatus, Verdict};
 use allback_protocol::task::Output;
-use allback_protocol::{JobId, WorkerId, codec};
+use allback_protocol::{EscrowId, JobId, WorkerId, codec};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::costs::Usage;
@@ -26,6 +26,8 @@ pub(super) struct Job {
     stumbles: FxHashMap<TaskNo, u32>,
     /// The step after the last checkpoint that each task has had confirmed.
     saved: FxHashMap<TaskNo, usize>,
+    /// The escrows in which the runs had begun that saved those.
+    saved_in: Vec<(TaskNo, EscrowId)>,
     /// How often each task has erred, and when first.
     errors: FxHashMap<TaskNo, (u32, Time)>,
     crashes: FxHashMap<TaskNo, u32>,
@@ -91,6 +93,21 @@ impl Checker {
     pub fn saved_progress(&mut self, job: JobId, task: TaskNo, step: usize) {
         let saved = self.job(job).saved.entry(task).or_default();
         *saved = step.max(*saved);
+    }
+
+    /// A checkpoint of a task was confirmed, so the `escrow` in which its run began is firm.
+    pub fn saved_in(&mut self, job: JobId, task: TaskNo, escrow: Option<EscrowId>) {
+        self.job(job).saved_in.extend(escrow.map(|it| (task, it)));
+    }
+
+    /// Whether a run may be of a void escrow's copy of a task. The checkpoints are then those of another copy.
+    pub fn may_be_other_copy(
+        &mut self,
+        job: JobId,
+        task: TaskNo,
+        escrow: Option<EscrowId>,
+    ) -> bool {
+        escrow.is_some_and(|it| !self.job(job).saved_in.contains(&(task, it)))
     }
 
     /// A run begins with this `step`. Its `worker` is given unless the run may be an orphan.
