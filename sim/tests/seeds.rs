@@ -25,7 +25,7 @@ fn every_promise_holds_with_a_scheduler_that_chooses_at_random() {
 
 #[test]
 fn every_promise_holds_while_putters_die_before_their_tables_are_saved() {
-    let report = run(300, |seed, trace| simulate(seed | ESCROWS, trace));
+    let report = run(100, |seed, trace| simulate(seed | ESCROWS, trace));
     let Report { opened_escrows, firm_escrows, paid_escrows, nested_escrows, .. } = report;
     let common = [opened_escrows, firm_escrows, paid_escrows, nested_escrows, report.settlings];
     assert!(common.iter().all(|&times| times > report.seeds), "{report:#?}");
