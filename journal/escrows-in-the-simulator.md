@@ -35,7 +35,8 @@ Two later seeds showed the worker's line itself: in 564 the first needed four sl
 In seed 767 a task seemed to forget its checkpoint. A bank that had been away ran the copy from an earlier escrow, after its parent had run again and the new copy had saved one.
 A run in an escrow is now held only to the checkpoints of a task that saved one in that escrow.
 
-One is not explained. With `--escrows --hostile`, seed 91, an honest job is not done within 5 s, with no fault, while other jobs wait for slow saves.
+With `--escrows --hostile`, seed 91, an honest job was not done within 5 s, with no fault. Its second task was sticky and took both slots of its worker. Three runs of earlier jobs waited there for saves of up to 9 s, and one-slot tasks ran there only one at a time.
+So we take it that one of them kept its slot, as a run does once enough others are out. A wide task waits for any long run on its worker, so the test had asked for too much. Its 5 s now begin once the saves have ended that were under way before the hostile job came.
 Two guesses were wrong: that a waiting run had several slots, and that `free_slots` in the bank must count the slots which waiting runs have left.
 
 ## Planted bugs

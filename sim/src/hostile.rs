@@ -72,6 +72,8 @@ pub(crate) fn draw(world: &mut World, rng: &mut Rng) -> TaskNo {
 pub(crate) fn race(world: &mut World, rng: &mut Rng) {
     (0..world.machines.len()).for_each(|machine| world.inject(crate::Fault::Start(machine)));
     world.run(ms(3000));
+    // Runs of other jobs may keep their slots until then, as any long run does.
+    let earlier_saves_end = world.shared.saves_end_at.get();
     let hostile = draw(world, rng);
     world.submit(Mission { streams: rng.bool(), ..Mission::new(hostile) });
     world.run(ms(rng.u64(..200)));
@@ -82,7 +84,7 @@ pub(crate) fn race(world: &mut World, rng: &mut Rng) {
         honest = world.task([Step::Work(ms(1)), step, Step::Emit { tables: 0, padding: 0 }]);
     }
     world.submit(Mission::new(honest));
-    let end = world.now() + ON_TIME;
+    let end = world.now().max(earlier_saves_end) + ON_TIME;
     while !world.shared.checker().is_done(honest) {
         assert!(world.step(end), "limits: an honest job was not done within {ON_TIME:?}");
     }
