@@ -35,11 +35,24 @@ Two later seeds showed the worker's line itself: in 564 the first needed four sl
 In seed 767 a task seemed to forget its checkpoint. A bank that had been away ran the copy from an earlier escrow, after its parent had run again and the new copy had saved one.
 A run in an escrow is now held only to the checkpoints of a task that saved one in that escrow.
 
-With `--escrows --hostile`, seed 91, an honest job was not done within 5 s, with no fault. Its second task was sticky and took both slots of its worker. Three runs of earlier jobs waited there for saves of up to 9 s, and one-slot tasks ran there only one at a time.
-So we take it that one of them kept its slot, as a run does once enough others are out. A wide task waits for any long run on its worker, so the test had asked for too much. Its 5 s now begin once the saves have ended that were under way before the hostile job came.
+With `--escrows --hostile`, seed 91, an honest job was not done within 5 s, with no fault. Its second task was sticky and took both slots of its worker. A two-slot run of an earlier job waited there for its escrow, and kept one of its slots, as a wide run does for up to 10 s.
+So the test had asked for too much. Its 5 s now begin only once no wide run can be waiting for a save. The first replacement excused every save under way, and a reader found that too loose.
 Two guesses were wrong: that a waiting run had several slots, and that `free_slots` in the bank must count the slots which waiting runs have left.
 
 ## Planted bugs
 
 Fifteen in `sim/planted/escrows` were each caught within 70 seeds, thirteen within 13. They were tried in one build, with a switch for each.
 A sixteenth, a void member that finishes without warning its own scope, outlasted about 100 seeds. A story of the bank catches it.
+
+## Where the checks are too loose
+
+A model that had written none of them read these exceptions. None of its findings is mended yet.
+
+| exception | what it could hide |
+|---|---|
+| A drain that finishes its saves stops P5's clock for the whole cluster. | A verdict that waits for a draining putter's save. |
+| One save that was given up excuses every worker that leaves afterwards. | A worker that leaves without cause. |
+| A run in any escrow, also a firm one, is held only to its own copy's checkpoints. | A restart from before a checkpoint. |
+| The idle slots of a worker whose first in line does not fit are not counted for wide tasks. | A line that is stuck. |
+| In the outside check, the next fault does not wait for a laden job whose tasks are being given up. | Such a job's stall. |
+| There, runs of a laden continuation must agree only if one run opened their scope, void or not. | A scope that is opened twice. |

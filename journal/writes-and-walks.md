@@ -56,7 +56,7 @@ They are empty folders that come before and after the files, both by name and as
 So a walker that has stalled or died hides nothing: it has not come out, and if it goes on it lists a placeholder again. Thirty walks by `du`, `find` and `ls -R` cost no run.
 
 A task that makes the very calls of such a walk passes too: its own `du` from above the copy, or a listing of just what a walker skips, while that is between the doors.
-We accept that, since a placeholder has all of its true names. A listing misleads only by a link in place of a folder, which [the rule on `data`](what-became-a-rule.md) already forbids a task to rely on. An opened file or a followed link never passes.
+We accept that, since a placeholder has all of its true names. A listing misleads by a count of blocks, since placeholders are sparse, and by a link in place of a folder, which [the rule on `data`](what-became-a-rule.md) already forbids a task to rely on. An opened file or a followed link never passes.
 
 ## What it costs
 

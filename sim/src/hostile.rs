@@ -72,8 +72,6 @@ pub(crate) fn draw(world: &mut World, rng: &mut Rng) -> TaskNo {
 pub(crate) fn race(world: &mut World, rng: &mut Rng) {
     (0..world.machines.len()).for_each(|machine| world.inject(crate::Fault::Start(machine)));
     world.run(ms(3000));
-    // Runs of other jobs may keep their slots until then, as any long run does.
-    let earlier_saves_end = world.shared.saves_end_at.get();
     let hostile = draw(world, rng);
     world.submit(Mission { streams: rng.bool(), ..Mission::new(hostile) });
     world.run(ms(rng.u64(..200)));
@@ -84,8 +82,9 @@ pub(crate) fn race(world: &mut World, rng: &mut Rng) {
         honest = world.task([Step::Work(ms(1)), step, Step::Emit { tables: 0, padding: 0 }]);
     }
     world.submit(Mission::new(honest));
-    let end = world.now().max(earlier_saves_end) + ON_TIME;
+    let submitted_at = world.now();
     while !world.shared.checker().is_done(honest) {
+        let end = submitted_at.max(world.shared.wide_runs_wait_until.get()) + ON_TIME;
         assert!(world.step(end), "limits: an honest job was not done within {ON_TIME:?}");
     }
 }
