@@ -36,7 +36,9 @@ In seed 767 a task seemed to forget its checkpoint. A bank that had been away ra
 A run in an escrow is now held only to the checkpoints of a task that saved one in that escrow.
 
 With `--escrows --hostile`, seed 91, an honest job was not done within 5 s, with no fault. Its second task was sticky and took both slots of its worker. A two-slot run of an earlier job waited there for its escrow, and kept one of its slots, as a wide run does for up to 10 s.
-So the test had asked for too much. Its 5 s now begin only once no wide run can be waiting for a save. The first replacement excused every save under way, and a reader found that too loose.
+We took that for the test's fault, and twice moved its deadline: past every save under way, which a reader found too loose, and then past those that a wide run waits for. But seeds 113 and 297 failed under both, and 317 under the second, among 160.
+In those, runs that waited for saves had every slot. Only a few runs may leave their slots, and escrows start many more that must wait. **So it is the system's fault, and is open.** The deadline is as it was, and those seeds are a known issue's test.
+A run that waits for its escrow could be handed back, and its task be kept at the bank until that is firm.
 Two guesses were wrong: that a waiting run had several slots, and that `free_slots` in the bank must count the slots which waiting runs have left.
 
 ## Planted bugs

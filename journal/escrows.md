@@ -58,6 +58,10 @@ The model did not find the plan's [one mistake](escrows-in-a-bank.md#a-wrong-gue
 The first run of the real design gave 90.5% on the rig, on a machine that was busy with other work. With a machine killed every 3 s it gave 90.1% of the live slots, and with scopes and results 87.4%. Nothing was tuned.
 A chain now spends no time saving. Slots are 95 to 100% taken but for the first 2 s and the last 4.
 
+[Three new seeds](../docs/performance.md#the-main-job-on-narrow-links) at 3e1dc6b9 gave 87.9 to 89.2%, where 411e3a28 had 53.7 to 63.4, and 92.4 to 93.7% at the slice's length. So both targets are missed by about two points.
+Three rigs shared that machine, whose host was short of cores meanwhile. That build also puts more tables early than the first. We have not told the two causes apart, and tried no cure.
+Since then early saves [take turns](past-checks.md#escrows), which was not timed.
+
 ## What it costs elsewhere
 
 Seconds, on 16 quiet cores with 8 workers and 2 banks, in turns, with seed 9511. The newer build also has pairing and rewinds.

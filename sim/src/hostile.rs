@@ -82,9 +82,8 @@ pub(crate) fn race(world: &mut World, rng: &mut Rng) {
         honest = world.task([Step::Work(ms(1)), step, Step::Emit { tables: 0, padding: 0 }]);
     }
     world.submit(Mission::new(honest));
-    let submitted_at = world.now();
+    let end = world.now() + ON_TIME;
     while !world.shared.checker().is_done(honest) {
-        let end = submitted_at.max(world.shared.wide_runs_wait_until.get()) + ON_TIME;
         assert!(world.step(end), "limits: an honest job was not done within {ON_TIME:?}");
     }
 }

@@ -54,8 +54,6 @@ pub(crate) struct Shared {
     pub early_save_time: Option<std::time::Duration>,
     /// When the last of the saves of early puts so far is due to end.
     pub saves_end_at: Cell<Time>,
-    /// Until when a wide run may be waiting for one of those. It keeps all but one of its slots meanwhile.
-    pub wide_runs_wait_until: Cell<Time>,
     /// Where a run has last ended in an escrow.
     pub last_putter: Cell<Option<Machine>>,
     /// The tables whose references would show that they may be of early puts.
@@ -96,7 +94,6 @@ impl Shared {
             save_rate: shape.save_rate,
             early_save_time: shape.early_save_time,
             saves_end_at: Cell::default(),
-            wide_runs_wait_until: Cell::default(),
             last_putter: Cell::default(),
             large_tables: RefCell::default(),
             unsaved_bytes: shape.unsaved_bytes,

@@ -291,9 +291,6 @@ impl Doubter<'_> {
         let shared = &self.node.shared;
         if shared.now() < shared.saves_end_at.get() {
             shared.checker().busy_for(self.label.job, Duration::ZERO);
-            if self.label.extra_slots > 0 {
-                shared.wide_runs_wait_until.set(shared.saves_end_at.get());
-            }
         }
     }
 
