@@ -78,3 +78,8 @@ on four cores that compilers and simulators used too. So they are only a guide: 
 
 The job stands only for the cut, which cost 0.06 to 0.45 s a backup here, and takes a second more for each million tasks that wait at a bank. So the aim of 3% is missed by some jobs of a minute. One of six hours could stand for 65 s each time.
 With `bench/suspend.py 0.4 20 3`, a first copy of 400 MB took 0.58 s, and a second, which only checks, 0.37 s. An optimised build, many machines and a real S3 were not measured.
+
+## A cut that waited for itself
+
+Three of 640 seeds of `--rewinds` had a backup wait for good. A bank at rest keeps each task that comes back until the cut has ended. One of those was the last member of a goal that its graph had given up, and the graph's bank does not come to rest until such a scope has closed.
+A bank that keeps a member of a cancelled scope now spoils its cut, which frees the task. That costs one more cut, and only when a cancellation crosses the pause.

@@ -98,6 +98,17 @@ impl Bank {
         }
     }
 
+    /// Spoils the cuts that have stranded a member of a cancelled scope. That scope could not close until the cut has ended,
+    /// and another bank may not come to rest until it has closed.
+    pub(super) fn stir_for_cancelled_stranded(&mut self) {
+        if !self.cancelled.accounts().is_empty() {
+            let tasks = self.identities.stranded.all().map(|(_, it)| &it.task);
+            let cancelled =
+                tasks.filter(|it| it.scope().is_some_and(|it| self.cancelled.contains(&it)));
+            cancelled.for_each(|task| self.parts.stir(task.job()));
+        }
+    }
+
     /// Sends on the stranded tasks of the jobs that are fixed no more.
     pub(super) fn free_stranded(&mut self) {
         let free = self.identities.stranded.0.extract_if(.., |&job, _| !self.parts.is_fixed(job));

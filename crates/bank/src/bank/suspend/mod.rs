@@ -228,6 +228,7 @@ pub(super) fn copy(bank: &mut Bank, budget: &mut Budget) {
 
 /// Takes the steps that an entry has made possible.
 pub(super) fn tend(bank: &mut Bank) {
+    bank.stir_for_cancelled_stranded();
     loop {
         calls::tend(bank);
         part::drop_overtaken(bank);
