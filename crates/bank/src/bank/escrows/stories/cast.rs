@@ -291,6 +291,9 @@ impl Story {
             let membership = self.banks[0].directory.membership().clone();
             let news = || [Command::Membership(membership.clone())];
             self.live().into_iter().for_each(|at| self.enter(at, news()));
+            if self.banks[0].removal(bank) == Some(Removal::Recounting) {
+                self.live().into_iter().for_each(|at| self.enter(at, [Command::Parted(bank)]));
+            }
             self.apply(0, [Command::HandOver(bank)]);
         }
         assert!(self.live().iter().all(|&at| self.banks[at].removal(bank) == Some(end)));
