@@ -68,3 +68,7 @@ A count takes a look at each of a worker's tasks, at most every 50 ms and 10 µs
 - The invariant asks the worker and the bank which of their tasks may move. Only the stories check that from outside.
 
 **Test.** `sim/tests/idle_slots.rs`, and the planted bug `placement/no-openings-for-other-banks`.
+
+## A sticky task that had been let go
+
+In seed 11777 a sticky task kept erring, and was so let go of its key. Its bank then lost its last worker. The task was counted as waiting and got an opening four times a second, but filling those passed over every sticky task. Now that asks whether it still sticks.

@@ -119,7 +119,7 @@ pub(super) fn fill(bank: &mut Bank, opening: Opening, budget: &mut Budget) {
 
 /// What a task requires, if an idle slot that meets this is all that it needs.
 fn requirement(task: &Task) -> Option<Requirement> {
-    let is_plain = !task.is_sticky() && (!task.is_large() || task.needs().is_only_wide());
+    let is_plain = task.sticks_to().is_none() && (!task.is_large() || task.needs().is_only_wide());
     let extra_slots = task.needs().least.extra_slots;
     is_plain.then(|| Requirement { kind: task.kind.without_results(), extra_slots })
 }
