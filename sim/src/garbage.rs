@@ -24,8 +24,8 @@ use crate::{Report, ms, pick};
 /// A script of frames that mostly decode, with small numbers that tend to name something real.
 pub fn draw_script(seed: u64) -> Vec<u8> {
     let (mut rng, mut script) = (Rng::with_seed(seed), Vec::new());
-    for _ in 0..560 {
-        let (mut frame, zeros) = (vec![rng.u8(..14) * rng.u8(..2)], pick(&mut rng, &[2, 4, 8]));
+    for _ in 0..400 {
+        let (mut frame, zeros) = (vec![rng.u8(..14) * rng.u8(..2)], pick(&mut rng, &[2, 4, 8, 12]));
         for _ in 0..60 {
             let account = |serial: u64| serial << 16;
             let rare = [u64::MAX, u32::MAX.into(), 200, account(1), account(1), account(2)];
