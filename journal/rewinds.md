@@ -77,3 +77,8 @@ as their jobs ended. Its journeys now last until the faults are over.
 One run each, unoptimised, on four busy cores. The job from the top lost 20 of its 60 machines, went back once under `--rewind-after 5s`, and was exact 37 s after the loss.
 In the check's `journeys-rewinds`, four of six jobs went back, 12 to 15 s after the first of three losses, under `--rewind-after 1s`. Most of that is finding out: a lease, 5 s in which a backup waits for the table, and 3 s before `status` names a wait.
 What backups and a rewind cost a job of full size has not been measured.
+
+## A dead worker's copy confirmed a job
+
+A client took home's word that a result's table had a copy. Home names a dead worker until it is fenced, and two workers that died together were fenced 50 ms apart. In between, the first one's task ran again, and the job was `done` with its table gone.
+Now the client asks a worker for none of the table's bytes, which that answers only if it has them. To look twice, a lease apart, would have put off every such verdict by 3 s.

@@ -138,6 +138,30 @@ fn a_job_is_not_done_with_a_result_whose_table_is_lost() {
 }
 
 #[test]
+fn a_copy_on_a_worker_that_is_dead_but_not_yet_fenced_confirms_no_job() {
+    let turn = Turn::take();
+    let up = banks_alone(&turn, 1);
+    let (client, keeper, spot) = (up.client(), up.client(), machines(&turn, &up, "spot"));
+    let (gate, place) = (Gate::new(&turn, "gate"), turn.path("place"));
+    let task = Do::All(vec![Do::Put { len: 3000 }, Do::Spawn(Do::Wait(gate.clone()).into())]);
+    let backups = || Backups::new(place.clone(), HOUR).rewind_after(Duration::ZERO);
+    keeper.with_backups(backups()).submit("job", &task).unwrap();
+    let job = client.job("job").unwrap();
+    eventually("the first task has counted", || job.status().unwrap().tally.finished == 1);
+    keeper.leave();
+    gate.open();
+    let is_unconfirmed =
+        || client.status().unwrap().waits.iter().any(|it| it.kind() == "confirmation");
+    eventually("the status asks for a client", is_unconfirmed);
+
+    drop(spot);
+    assert_eq!(job.wait_timeout(Duration::from_secs(1)).unwrap().verdict, None);
+    let _new = machines(&turn, &up, "new");
+    job.protect(backups()).unwrap();
+    assert_eq!(done(&job).rewinds, 1);
+}
+
+#[test]
 fn a_plain_wait_finds_the_tables_of_a_job_whose_client_is_dead_and_is_not_told_done_without_them() {
     let turn = Turn::take();
     let up = banks_alone(&turn, 2);

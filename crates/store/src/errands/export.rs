@@ -52,11 +52,13 @@ impl Store {
 
     /// Looks that these tables, and all that they contain, have live copies. Some share must keep them meanwhile.
     pub async fn find_copies(&self, tables: &[TableId]) -> Result<(), MoveError> {
-        self.survey(tables).await.map(drop)
+        let (_, ids) = self.unfold(tables).await?;
+        let show = |table| self.run(move |node| async move { copies::show(&node, table).await });
+        stream::iter(ids).map(show).buffer_unordered(AT_ONCE).try_collect().await
     }
 
-    /// An index in which no content has its pieces yet, and an original for each content.
-    async fn survey(&self, outermost: &[TableId]) -> Result<(Index, Vec<Original>), MoveError> {
+    /// The tables with all that they contain.
+    async fn unfold(&self, outermost: &[TableId]) -> Result<(Shape, Vec<TableId>), MoveError> {
         let mut shape = Shape::default();
         for (&table, is_container) in outermost.iter().zip(self.vet(outermost.to_vec()).await?) {
             shape.position(table, Extent { nesting: is_container.into(), ..Extent::default() });
@@ -69,7 +71,12 @@ impl Store {
             return Err(MoveError::TooManyTables);
         }
         self.vet(ids[vetted..].to_vec()).await?;
+        Ok((shape, ids))
+    }
 
+    /// An index in which no content has its pieces yet, and an original for each content.
+    async fn survey(&self, outermost: &[TableId]) -> Result<(Index, Vec<Original>), MoveError> {
+        let (shape, ids) = self.unfold(outermost).await?;
         let (mut index, mut originals, mut positions) =
             (Index::default(), Vec::new(), FxHashMap::default());
         let found = stream::iter(ids).map(|table| self.find(table)).buffered(AT_ONCE);
