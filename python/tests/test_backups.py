@@ -65,14 +65,14 @@ def paths(cx: allback.Context, right: int, down: int) -> int | None:
     cx.add("expanded")
     if right == 0 or down == 0:
         return 1
-    with cx.scope(add_up):
+    with cx.scope(sum_parts):
         for rest in [(right - 1, down), (right, down - 1)]:
             cx.wait_for(rest, paths, *rest)
     return None
 
 
 @allback.task
-def add_up(cx: allback.Context) -> int:
+def sum_parts(cx: allback.Context) -> int:
     return int(sum(cx.results()))
 
 
