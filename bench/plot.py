@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the plots of docs/performance.md from bench/data. It needs matplotlib.
+"""Draws the plots of journal/earlier-figures.md from bench/data. It needs matplotlib.
 
     bench/plot.py [steady | leader | against-baseline]...
 """
@@ -13,7 +13,7 @@ from pathlib import Path
 import matplotlib.pyplot as plt
 
 DATA = Path(__file__).resolve().parent / "data"
-IMAGES = DATA.parent.parent / "docs/images"
+IMAGES = DATA.parent.parent / "journal/images"
 
 
 def rows(name):

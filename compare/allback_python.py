@@ -1,7 +1,7 @@
 """allback's side in Python: the rivals' tree and chain, as they are. Nothing is batched by hand."""
 
 import allback
-from rivals import CORES, children, measure
+from forms import CORES, children, measure
 
 
 @allback.task
@@ -35,6 +35,15 @@ def keyed_chain(size):
     return cluster.run(hop, size).tasks
 
 
+def warm_tree(size):
+    """Jobs of a `Program` share their processes, as the rivals' do. The others each start their own."""
+    return cluster.run(allback.Program(__file__).spawn, 0, size).tasks
+
+
+def warm_chain(size):
+    return cluster.run(allback.Program(__file__).hop, size).tasks
+
+
 if __name__ == "__main__":
     with allback.LocalCluster(CORES) as cluster:
-        measure(nested_tree, keyed_tree, keyed_chain)
+        measure(nested_tree, keyed_tree, keyed_chain, warm_tree, warm_chain)

@@ -11,7 +11,8 @@ from dataclasses import dataclass, field
 from importlib import metadata
 from pathlib import Path
 
-from contained import RunFailed, adopt_orphans, run_contained
+from contained import RunFailed, run_contained
+from forms import JOBS
 
 HERE = Path(__file__).resolve().parent
 
@@ -21,8 +22,9 @@ FORMS = {
     "dask": {"tree": ["driven"], "chain": ["driven", "nested"]},
     "celery": {"tree": ["nested"], "chain": ["nested"]},
 }
-PYTHON_FORMS = {"tree": ["nested", "keyed"], "chain": ["keyed"]}
+PYTHON_FORMS = {"tree": ["nested", "keyed", "warm"], "chain": ["keyed", "warm"]}
 SYSTEMS = [*FORMS, "allback", "allback-python"]
+WORKLOADS = ["tree", "chain", *JOBS]
 
 
 @dataclass
@@ -32,7 +34,7 @@ class Entry:
     system: str
     workload: str
     form: str
-    # The tasks of a tree, or the hops of a chain.
+    # The tasks of a tree, the hops of a chain, or 1 for a small job.
     size: int
     expected_tasks: int
     command: list[str]
@@ -56,7 +58,9 @@ class Entry:
         return statistics.median(self.rates)
 
     def show(self, rate: float) -> str:
-        return f"{rate:,.0f} /s" if self.workload == "tree" else f"{1000 / rate:.2f} ms a hop"
+        if self.workload == "tree":
+            return f"{rate:,.0f} /s"
+        return f"{1000 / rate:.2f} ms" + (" a hop" if self.workload == "chain" else "")
 
 
 def main() -> int:
@@ -64,10 +68,13 @@ def main() -> int:
     cores = sorted(os.sched_getaffinity(0))[: args.cores]
     if len(cores) < args.cores:
         sys.exit(f"only {len(cores)} cores are available: pass --cores {len(cores)}")
-    entries = list(plan(args))
+    try:
+        run_contained(["true"], HERE, args.timeout)
+    except RunFailed as error:
+        sys.exit(f"nothing was run, since a run cannot be cut off from the network here: {error}")
+    entries = [entry for entry in plan(args) if entry.workload in args.workloads]
 
     os.sched_setaffinity(0, cores)
-    adopt_orphans()
     for number in (signal.SIGTERM, signal.SIGHUP):
         signal.signal(number, lambda number, _: sys.exit(128 + number))
     # In turns, so that a change in the machine's load touches all systems alike.
@@ -77,7 +84,7 @@ def main() -> int:
 
     versions = ", ".join(f"{name} {metadata.version(name)}" for name in FORMS)
     print(f"\n{args.cores} cores; runs of each: {args.runs}; {versions}")
-    for workload in ("tree", "chain"):
+    for workload in dict.fromkeys(entry.workload for entry in entries):
         print_table([entry for entry in entries if entry.workload == workload])
     return 1 if any(entry.failures for entry in entries) else 0
 
@@ -97,6 +104,8 @@ def parse_args() -> argparse.Namespace:
     add("--allback-depth", type=int, default=50_000, help="hops of allback's chain")
     add("--python-tasks", type=int, default=2_000_000, help="tasks of allback's tree in Python")
     add("--allback", type=Path, help="the binary to use, instead of building one")
+    add("--python", type=Path, help="a Python that has allback and numpy, instead of building that")
+    add("--workloads", nargs="+", choices=WORKLOADS, default=WORKLOADS, help="the rows to run")
     add("--only", nargs="+", choices=SYSTEMS, default=SYSTEMS, help="the systems to run")
     add("--timeout", type=float, default=600, help="seconds that one run may take")
     return parser.parse_args()
@@ -108,6 +117,8 @@ def plan(args: argparse.Namespace):
             for form in FORMS[system][workload]:
                 command = [sys.executable, "-m", f"rivals.{system}_forms", f"{form}_{workload}"]
                 yield Entry(system, workload, form, size, size, [*command, str(size)])
+    for job in JOBS if "ray" in args.only else ():
+        yield Entry("ray", job, "driven", 1, 1, [sys.executable, "-m", "rivals.ray_jobs", job])
     if "allback" in args.only:
         bench = [str(args.allback.resolve() if args.allback else build_allback()), "bench"]
         tasks, depth = args.allback_tasks, args.allback_depth
@@ -116,12 +127,20 @@ def plan(args: argparse.Namespace):
         yield Entry("allback", "tree", "scatter", tasks, tasks, scatter)
         yield Entry("allback", "chain", "chain", depth, 2 * depth + 1, chain)
     if "allback-python" in args.only:
-        install = [sys.executable, "-m", "pip", "install", "--quiet", HERE.parent / "python"]
-        subprocess.run([*install, "--disable-pip-version-check"], check=True)
+        python = str(args.python.absolute()) if args.python else install_allback()
         for workload, size in (("tree", args.python_tasks), ("chain", args.depth)):
             for form in PYTHON_FORMS[workload]:
-                command = [sys.executable, "allback_python.py", f"{form}_{workload}", str(size)]
+                command = [python, "allback_python.py", f"{form}_{workload}", str(size)]
                 yield Entry("allback-python", workload, form, size, size, command)
+        for job in JOBS:
+            yield Entry("allback-python", job, "nested", 1, 1, [python, "allback_jobs.py", job])
+
+
+def install_allback() -> str:
+    """Gives the Python that then has it."""
+    install = [sys.executable, "-m", "pip", "install", "--quiet", HERE.parent / "python"]
+    subprocess.run([*install, "--disable-pip-version-check"], check=True)
+    return sys.executable
 
 
 def build_allback() -> Path:
@@ -140,7 +159,8 @@ def build_allback() -> Path:
 
 def print_table(entries: list[Entry]) -> None:
     rivals = [entry.rate() for entry in entries if entry.rates and entry.system in FORMS]
-    print(f"\n| {entries[0].workload} | size | median | every run | speed against the best rival |")
+    title = JOBS.get(entries[0].workload, [entries[0].workload])[0]
+    print(f"\n| {title} | size | median | every run | speed against the best rival |")
     print("|---|---|---|---|---|")
     for entry in entries:
         runs = ", ".join([*map(entry.show, entry.rates), *["failed"] * entry.failures])

@@ -27,6 +27,7 @@ All the decisions follow by subject.
 - [Credit that cannot be split](unsplittable-credit.md): pledges against the known ways, and what exact fractions taught us.
 - [The collector](collector.md): how an account's home keeps up with the returns of a whole fleet.
 - [Marks](marks.md): a second witness for `done`, what it catches alone, and what it misses.
+- [Rechecking](recheck.md): how a second machine confirms a task, and what that costs.
 - [Crashes](crashes.md): why workers hold no credit.
 - [Scopes](scopes.md): scopes, nested tables and outside objects as accounts.
 - [Shared results](shared-results.md): one graph of waits for each job, rings, parked goals, and priorities that follow need.
@@ -66,10 +67,15 @@ All the decisions follow by subject.
 - [Escrows in a bank](escrows-in-a-bank.md): three fates, and why even a warning waits in the pen.
 - [Escrows in the simulator](escrows-in-the-simulator.md): a save is no work, and faults follow putters.
 - [The parts of a bank](bank-parts.md), and one budget for deferred work.
+- [Layers](layers.md): the server's crate, the bank's folders, and the end of a circle in the API.
 - [Plain names](names.md), with a key to the older words of this journal.
 - [What a commit costs a bank](bank-cpu.md): mostly wake-ups, so commits share entries.
+- [What a task of 43 ms costs](cold-wake-ups.md): in a full cluster, slow workers lend nothing and their commits can wait.
+- [Where the first version's speed went](crowds.md): a bisection of the blocking search and `scatter`, and what was won back.
+- [Banks that rest](resting-banks.md): idle pairs seldom ping, and the first bank says who is overdue.
 - [Telling workers what changed](feeds.md): one feed, and cancellations only to those who hold the scope.
 - [Evening out the workers](evening-out.md) among the banks.
+- [A crowd at the first bank](swamped-first-bank.md), when workers and banks start in the same second.
 - [Stalls](stalls.md): snapshots in a forked child, work spread over entries, and a limit on the frontier.
 
 ## Tasks and tables
@@ -85,6 +91,7 @@ All the decisions follow by subject.
 - [Results in their readable form](readable-results.md), since serde's copy asks for no other.
 - [A task that crashes its process](poison-tasks.md): the dying worker names it in a last commit.
 - [A bad machine or a bad task](standing.md): tries that span places and time, and a standing for each worker and type.
+- [Batches](batches.md): each task stays a run of its own, and all but one give up their slots.
 - [Pools](pools.md) are part of a task's kind, and tasks by name are JSON.
 - [Going on without a task](parking.md): parked at its job's home, or replaced in one last run.
 - [Checkpoints](checkpoints.md): a task finishes inside a cut, and leaves its run and its history to the one that it names.
@@ -105,6 +112,7 @@ All the decisions follow by subject.
 - [A reserve of tasks at each bank](reserves.md): tried against frozen leaders, and left out.
 - [Stubs](stubs.md): a task is lent at once, though its new table fits in no datagram.
 - [Unsaved tables that are never nested](flat-unsaved-tables.md): much less to go wrong, and slower chains.
+- [Nested puts that return at once](nested-puts.md): whoever has the table has its contents, and why stubs stay beside escrows.
 - [Large puts that return at once](puts-that-return.md): which references are doubted, which calls wait, and saves that fail.
 - [One put](one-put.md) for a table of any size: only the run that needs it is held until it is saved.
 - [Slowing down without collapse](overload.md): eight ways in which a shortage of cores made more work.
@@ -116,7 +124,9 @@ All the decisions follow by subject.
 - [Pairing](pairing.md): what balancing leaves beside an idle slot is sent there by name.
 - [One scheduler](scheduler.md), outside the safety code, and why 4,000 slots stood idle.
 - [The customer's slice](slice.md) with tables of their real size, and what still holds it back.
+- [Where the main job's time goes](where-the-time-goes.md): 87% on 500 machines, why saves take 4 s, and what stands in the way.
 - [The slice on 118, 800 and 1,000 machines](slice-on-a-fleet.md): where its chains' time goes, and seven attempts. [Earlier fleets](earlier-fleets.md).
+- [Stalls beside escrows](stalls-beside-escrows.md): what holds may assume of a link, and what kept small jobs from a slot.
 - [Escrows](escrows.md): work goes on while its table is saved.
 - [Hand-overs on starved machines](starved-hand-overs.md): where their time goes, and how far they are from the floor.
 - [Pacing commits](pacing.md), and how large a bank should be.
@@ -149,6 +159,8 @@ All the decisions follow by subject.
 - [Python](python.md): how thin a layer can be.
 - [A warm parent](warm-parent.md): fork before the user's imports, and let few import at once.
 - [A job's process](jobs-process.md): one context for all Python tasks, and a hand-over that wakes nobody.
+- [Python beside Ray](python-beside-ray.md): what an empty task and a keyed hop cost, and the guesses that were wrong.
+- [Jobs start warm](warm-jobs.md): which jobs share a process, and where a small job's time goes.
 - [Warm solvers](warm-solvers.md): when an abandoned run may finish, and how to measure what a process has loaded.
 - [Temporary files](temporary-files.md) go with their process, and why their folder has so short a name.
 - [Processes that tasks leave behind](leftover-processes.md): a mark in a dead resource limit, and orphans in a container.
@@ -157,6 +169,8 @@ All the decisions follow by subject.
 - [Numbered lines](numbered-lines.md): why each of a prover's lines names its task, after five tries to do without.
 - [Cube-and-conquer](cube-and-conquer.md): what the SAT example splits on.
 - [Workers from Slurm](slurm.md): where tables live when every worker leaves.
+- [A child that keeps away from its parent's host](other-host.md) has a class of its own.
+- [A job's report](report.md): runs by host travel with the tally, and the client makes the digests.
 - [What a job cost](cost.md): a meter on each worker, and unfinished tasks by a census and not by a sum.
 - [From a web service](web-services.md): asyncio without threads, `allback get`, and jobs that end with their clients.
 - [Reading `/proc`](reading-proc.md): where a library's strictness would harm.
@@ -179,6 +193,8 @@ All the decisions follow by subject.
 - [Why some looks at a placeholder stay silent](silent-looks.md): six stand-ins, seccomp, a tracer and mounts.
 - [Shipping a program](shipping.md): a table that each task refers to, and a version that follows the source.
 - [Output](output.md): why a leader keeps it in memory, and time that is sampled.
+- [Where the slots' time goes](slot-time.md): sampled on workers, added up at the home, and the rules of `explain`'s first sentence.
+- [Traces](traces.md): orders that lapse, and why the longest runs are kept.
 - [The status page](status-page.md), and how it costs the banks next to nothing.
 - [Outages that nobody heard of](silent-outages.md): a missing first bank, the monitor, evictions and clouds' notices.
 
@@ -192,6 +208,8 @@ All the decisions follow by subject.
 - [Past runs of the simulator](past-simulations.md), and the planted bugs that only stories catch.
 - [Documents that disagreed](documents-that-disagreed.md): which side was right, and the promises that had gone unsaid.
 - [Suspected bugs, tried](suspected-bugs.md): which showed on real programs, which are stated limits, and which are untried.
+- [The tests' time](tests-time.md): why the suite took 45 minutes, and what now runs side by side.
+- [The first build](build-time.md): where its time went, and what was cut.
 - [Mutants](mutants.md): what the tests of `credit` missed.
 - [The shape of `search`](search-workload.md), the main benchmark.
 - [A benchmark that cannot be fitted](shapes.md): how `shapes` is scaled and bounded, and its first figures.
@@ -200,10 +218,11 @@ All the decisions follow by subject.
 - [The baseline](baseline.md): the first version that ran every workload, and its figures.
 - [What the fixes cost](cost-of-fixes.md), against the last version without them.
 - [Rates since fac8da89](rates.md): the main job's shape held, and lines of hops got far slower.
+- [Earlier figures on one machine](earlier-figures.md), from the baseline to escrows, with their commits.
 - [What a lone job pays for the service's features](price-of-a-service.md): empty tasks lost 5 to 13%, about half of it to longer table ids.
 
 ## Bugs
 
-They have [a list of their own](bugs/README.md).
+Their stories are [indexed by cause](bugs/README.md), with the lesson of each cause.
 
 [Work that is in the history, but not in the code](unlanded-work.md) has a list of its own, and a page on [what its port cost](cost-of-the-port.md).

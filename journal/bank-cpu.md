@@ -9,7 +9,7 @@ The customer's slice needed ten four-core machines for its banks, and should nee
 We expected the state machine to be the cost, and it is not. In a profile no function of ours has over 2%. Over half is in the kernel, and the largest parts of that are wake-ups. An entry
 wakes three threads and syncs a disk on each replica, whatever is in it, and every frame woke the leader once more. So there are two things to save: entries, and wake-ups for each.
 
-- **Commits share entries.** After an entry with many callers, the leader [gathers](../crates/bank/src/server/proposals.rs) for 50 µs for each of its workers, and 10 ms at most. A caller that is alone never waits, nor does a bank of under 20 workers.
+- **Commits share entries.** After an entry with many callers, the leader [gathers](../crates/server/src/proposals.rs) for 50 µs for each of its workers, and 10 ms at most. A caller that is alone never waits, nor does a bank of under 20 workers.
 - **The state machine naps.** A follower lets entries gather for 20 ms, since nobody waits for it. A leader that is gathering leaves its links unread for up to 2 ms, unless consensus has something for it.
 
 [`bench/banks.py`](../bench/banks.py), with one bank and 150 workers of one slot, on 8 cores of a shared and busy machine, in a build with its assertions on. Two runs each, in turns:

@@ -20,7 +20,7 @@ On 16 cores of an AMD EPYC VM, with 8 workers of 256 slots, 2 banks of 3 replica
 | `fanout`, 10 million | 14.1, 13.5, 11.9 s | 3.4; 1.6 µs |
 
 The baseline's default was 64 slots, and there each slot is a thread. With 64 it gave 48 to 50 million/s on `uts`, and 280 to
-350 thousand/s on a `search` of 3 million. [docs/performance.md](../docs/performance.md) sets the final version beside it.
+350 thousand/s on a `search` of 3 million. [A later page](earlier-figures.md#against-the-baseline) sets d3f06fb beside it.
 
 ## What scopes and the fair share cost a job that uses neither
 

@@ -11,7 +11,7 @@ queue, numbered as it filled, which knew neither whose work it held nor how much
 | A third lane, for results. | It cures that one case. A small job's result would still wait behind large results, and its tasks behind a flood of tasks or goals. Not built. |
 | A lane for each job. | Lanes are numbered, acknowledged, checksummed and marked by a census. All of that would come and go with jobs. Not built. |
 | A lane for the jobs that have much waiting. | A job that changes lanes overtakes itself, and a wait must come before its continuation. Not built. |
-| **Decide the order late.** | Only a window of up to 4 MiB is sealed into batches. The rest waits in [a queue for each job](../crates/bank/src/bank/job_queues.rs), and each trim lets in 64 KiB of every job in turn. |
+| **Decide the order late.** | Only a window of up to 4 MiB is sealed into batches. The rest waits in [a queue for each job](../crates/bank/src/bank/exchange/job_queues.rs), and each trim lets in 64 KiB of every job in turn. |
 
 The last changes nothing on the wire or at the receiver, and costs nothing while the window has room. A small job waits for one window, which is 70 ms at 500 Mbit/s, and for one
 turn of each other job. A scope's parcel does not name its job, so the bank notes that from the tasks that finish in the same commit. Otherwise a job with 10,000 scopes would have 10,000 turns.
@@ -26,7 +26,7 @@ part is throttled. Its workers hand its waiting tasks to the bank, and its new c
 - **Why not leave them waiting on the workers?** They would count as held, so the bank would give those workers nothing else to do. In the surplus they can also go to disk.
 - **Why not fail the job,** as the limit on the frontier does? A fault may cost time, but never the verdict.
 - **It replaced a rule for goals alone,** which held back every job's goals once 16 MiB of anyone's work waited for an owner.
-- **Counts and returned credit** for a bank that cannot be reached [go on adding up](../crates/bank/src/bank/sums.rs), instead of making a batch every 4 ms.
+- **Counts and returned credit** for a bank that cannot be reached [go on adding up](../crates/bank/src/bank/exchange/sums.rs), instead of making a batch every 4 ms.
 
 ## What was measured
 
@@ -58,7 +58,7 @@ could not help. It let 32 MiB queue up whatever the link, and did nothing about 
 | Have `emit` wait for room, and send nothing before the run's end. | A run with more than the link carries in 5 s would still be late. Not built. |
 | **Send results ahead, and have `emit` wait until they fit in the channel.** | Chosen. The wait moves into the run, where the promise allows it. |
 
-Such results [wait at the first bank](../crates/bank/src/bank/early_results.rs) for word of how their run has ended. They count only if a commit confirms them, because a task also finishes when its run is replaced
+Such results [wait at the first bank](../crates/bank/src/bank/accounts/early_results.rs) for word of how their run has ended. They count only if a commit confirms them, because a task also finishes when its run is replaced
 for lack of time. That word holds a share: otherwise a write-off could lose it and leave the job done without them. A run sends ahead at 64 KiB, and then at a quarter of what it has sent, up to 512 KiB.
 The cost is a round trip to the bank for each of those. At first a run left its slot for each, and on a busy worker then waited a second to get one back. Now it leaves only after 250 ms.
 

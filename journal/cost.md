@@ -45,3 +45,10 @@ An error lasts a second. Both ends keep the counts in their state, so an electio
 
 Only the 25 oldest running jobs had series, which was the page's limit and had no reason of its own. Now every running job has them; a bank is home to at most 10,000.
 The cost stays for 10 minutes after the verdict, since most small jobs begin and end between two scrapes. Keeping it until deletion would grow without bound for a service that deletes nothing.
+
+## Details that the manual leaves out
+
+[The manual](../docs/costs.md) has what a user must do. These details hold too.
+
+- A worker that dies or is fenced loses what it had not told its bank, which is a second of each run unless it was cut off. A loan whose return is lost or too late loses up to 0.25 s of its runs, and a bank that is written off loses what it had not passed on.
+- Each bank counts its unfinished tasks about once a second, and the last count of a bank that is down stands. Tasks on their way between banks are left out.

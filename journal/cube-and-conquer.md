@@ -51,3 +51,14 @@ So `cubes` said `SATISFIABLE` of an unsatisfiable one, and a stray 0 at the end 
 | **`flussab-cnf` 0.3** | held, but for a count of 0, which we check | Its errors have a line and a column. It wants a line's end after each clause, so we put one there first: line numbers are then too high in a file whose clauses share lines |
 
 `niffler` undoes gzip and xz by the first bytes, and `encoding_rs` a byte order mark. The price is that a file whose header is merely wrong is now refused too: nothing tells it from a damaged one.
+
+## A refutation that is checked
+
+The Rust binding of CaDiCaL cannot write a proof, but it tells of each clause that is learned from a conflict. Those are a RUP proof if the solver derives nothing else.
+So `--checked` uses the configuration `plain`, and turns off on-the-fly subsumption, which that leaves on. An outside `cadical` and `lrat-check` would allow all simplifications, but every worker would need both.
+
+The client checks the cover, from the job's results, so that no worker is trusted with it. A scope's continuation could hold few leaves, and would be one more machine to believe.
+
+At first a rejected cube was spawned anew. But a liar is always idle, and could take it again. The checker now solves it in the same run, which is sure not to be on the liar's host.
+
+`waerden 5 178` on three slots, one of them with `--lie`, took 66 s at a load of 60 on the machine. It had 646 leaves, and 272 proofs were rejected. The liar had 953 of the 1,679 counted runs.

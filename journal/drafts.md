@@ -5,7 +5,7 @@ This is the first design. [Stubs](stubs.md) have since relaxed its first rule an
 ## The problem, and how we knew
 
 A search whose 1 ms steps follow a nested reference and now and then put a table ran 20 times slower than its critical path. On 72 workers
-on 18 VMs a step's `references` took 10.6 ms, its `map` of 4 KB 8.5, and its `put` 13.8. [`relay`](../docs/workloads.md) does all three in each
+on 18 VMs a step's `references` took 10.6 ms, its `map` of 4 KB 8.5, and its `put` 13.8. [`relay`](../bench/README.md) does all three in each
 step. [Loans](loans.md) alone do nothing for it: a task that carries a table which is not recorded yet cannot be lent.
 
 ## What we built

@@ -24,7 +24,7 @@ All that follows was measured on earlier commits.
 | `chain`, idle; beside that search | 9.3 ms a hop | **2.1; 2.6** | 1.5 round trips: met then |
 | `relay` with 4 KB tables, with unsaved tables: as a cluster's first job; beside that search | | **4.7; 3.1** | 4 round trips: met then |
 
-`chain` and `relay` ran when loans crossed banks and nested tables could be unsaved. Both are now [far slower on one machine](../docs/performance.md#hops), and have not been run on a fleet since.
+`chain` and `relay` ran when loans crossed banks and nested tables could be unsaved. Both are now [far slower on one machine](earlier-figures.md#hops), and have not been run on a fleet since.
 
 Unsaved tables alone gained these searches nothing, since most of their tables are too large to travel: half of a level of 26 to 30 ms was the saving of the tables that the chains put.
 With stubs a level takes 17 ms. Of that, 10 are the task, 3 are ordinary hops, and 4 are [rare long waits](stubs.md#what-is-left). At the end of that run the median machine was at 73% CPU, and the
@@ -34,7 +34,7 @@ busiest, which were banks', at 93 to 97%. The chains also [stand nearly still](l
 
 **The machines** were AMD EPYC VMs. Their network is tunnelled, the tunnels use the VMs' own cores, and processors differ by up to a
 factor of two. There were two fleets, and **figures of one cannot be compared with those of the other.** Both had 4,000 worker processes of 8
-slots and 20 banks. [`bench/fleet`](../bench/fleet) has the scripts that start them, kill them and sample them.
+slots and 20 banks. `bench/fleet` at bb87b84a has the scripts that start them, kill them and sample them.
 
 | | workers' machines | banks' machines | idle round trip | code |
 |---|---|---|---|---|

@@ -51,7 +51,7 @@ The warning is a report, and now goes through the escrow like any other. Only th
 ## Who hears of a fate
 
 Every bank hears that an escrow is firm or void, and later that its account has closed. A paid one costs no message.
-[Audiences](../crates/bank/src/bank/audiences.rs) would spare some banks. But a bank that misses a cancellation only wastes work, and one
+[Audiences](../crates/bank/src/bank/lifecycle/audiences.rs) would spare some banks. But a bank that misses a cancellation only wastes work, and one
 that misses a firm escrow would have runs wait for ever. If the broadcast ever shows in a profile, a bank could ask the home instead.
 
 The news does not wait for the pace of credit. An escrow is firm only after the one around it, so a quick line would otherwise open
@@ -71,12 +71,18 @@ Some banks may have heard a fate and others not, and the job may have lost no cr
 | The home keeps a share until the account closes | Cuts, retirements and cancellations would each have to know of it. |
 | **Whoever needs the fate fails the job** | A report, a run that waits, a task that is given up and an inner escrow each find out by themselves. |
 
-So a write-off may fail a job whose escrow was in fact firm. It had work at that bank a moment before, and would most likely have failed anyway.
+At first every bank then forgot which of that home's escrows were firm, since nobody would say when their accounts close. We thought that such a job would most likely have failed anyway.
+But a member names its escrow for as long as its worker holds it, which may be hours after the job has left that bank.
+
+Now each bank tells all others which it knows to be firm, ahead of its word in the recount. Until that is over the rest count as open. The first bank takes over the accounts that the count finds,
+lists them for every bank, and says when each closes. So a fate is unknown only if no bank that is left has heard it. The job has then lost the understudy's share, unless that left in the lane for work just before the end.
 
 ## Limits
 
 All pens of a bank may hold 64 MiB, or an eighth of its frontier. Beyond that, a pen that grows and has more than a 256th of it is made void, and its task
 runs again with puts that wait. To fail the job instead would fail one that ran before there were escrows.
+
+A scope inside an escrow that outgrows its limit tells its job by way of that escrow. It used to fail the job at once, though a void would have undone it.
 
 An open escrow is listed under each thing that can decide it: its tables, its putter, its job, its scope, the escrow around it, and two banks. Each of those
 changes only once, so a chore takes the entries out as it reviews them, and needs no cursor.

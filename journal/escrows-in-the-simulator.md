@@ -37,8 +37,7 @@ A run in an escrow is now held only to the checkpoints of a task that saved one 
 
 With `--escrows --hostile`, seed 91, an honest job was not done within 5 s, with no fault. Its second task was sticky and took both slots of its worker. A two-slot run of an earlier job waited there for its escrow, and kept one of its slots, as a wide run does for up to 10 s.
 We took that for the test's fault, and twice moved its deadline: past every save under way, which a reader found too loose, and then past those that a wide run waits for. But seeds 113 and 297 failed under both, and 317 under the second, among 160.
-In those, runs that waited for saves had every slot. Only a few runs may leave their slots, and escrows start many more that must wait. **So it is the system's fault, and is open.** The deadline is as it was, and those seeds are a known issue's test.
-A run that waits for its escrow could be handed back, and its task be kept at the bank until that is firm.
+In those, runs that waited for saves had every slot. Only a few runs may leave their slots, and escrows start many more that must wait. So it was the system's fault, and the deadline is as it was. [That was one cause of several](stalls-beside-escrows.md#small-jobs-that-were-late).
 Two guesses were wrong: that a waiting run had several slots, and that `free_slots` in the bank must count the slots which waiting runs have left.
 
 ## Planted bugs
@@ -48,13 +47,13 @@ A sixteenth, a void member that finishes without warning its own scope, outlaste
 
 ## Where the checks are too loose
 
-A model that had written none of them read these exceptions. None of its findings is mended yet.
+A model that had written none of them read these exceptions. The first four have been narrowed since.
 
-| exception | what it could hide |
-|---|---|
-| A drain that finishes its saves stops P5's clock for the whole cluster. | A verdict that waits for a draining putter's save. |
-| One save that was given up excuses every worker that leaves afterwards. | A worker that leaves without cause. |
-| A run in any escrow, also a firm one, is held only to its own copy's checkpoints. | A restart from before a checkpoint. |
-| The idle slots of a worker whose first in line does not fit are not counted for wide tasks. | A line that is stuck. |
-| In the outside check, the next fault does not wait for a laden job whose tasks are being given up. | Such a job's stall. |
-| There, runs of a laden continuation must agree only if one run opened their scope, void or not. | A scope that is opened twice. |
+| exception | what it could hide | now |
+|---|---|---|
+| A drain that finishes its saves stops P5's clock for the whole cluster. | A verdict that waits for a draining putter's save. | Only while no other worker has a lease and stays. |
+| One save that was given up excuses every worker that leaves afterwards. | A worker that leaves without cause. | Only a worker that has had that table since. Any earlier fence still excuses all. |
+| A run in any escrow, also a firm one, is held only to its own copy's checkpoints. | A restart from before a checkpoint. | The seed fails if that escrow is or becomes firm. |
+| The idle slots of a worker whose first in line does not fit are not counted for wide tasks. | A line that is stuck. | Only while the checker itself sees a run there. |
+| In the outside check, the next fault does not wait for a laden job whose tasks are being given up. | Such a job's stall. | As it was. |
+| There, runs of a laden continuation must agree only if one run opened their scope, void or not. | A scope that is opened twice. | As it was. The record does not say which runs were void. |

@@ -58,7 +58,7 @@ The model did not find the plan's [one mistake](escrows-in-a-bank.md#a-wrong-gue
 The first run of the real design gave 90.5% on the rig, on a machine that was busy with other work. With a machine killed every 3 s it gave 90.1% of the live slots, and with scopes and results 87.4%. Nothing was tuned.
 A chain now spends no time saving. Slots are 95 to 100% taken but for the first 2 s and the last 4.
 
-[Three new seeds](../docs/performance.md#the-main-job-on-narrow-links) at 3e1dc6b9 gave 87.9 to 89.2%, where 411e3a28 had 53.7 to 63.4, and 92.4 to 93.7% at the slice's length. So both targets are missed by about two points.
+[Three new seeds](earlier-figures.md#the-main-job-on-narrow-links) at 3e1dc6b9 gave 87.9 to 89.2%, where 411e3a28 had 53.7 to 63.4, and 92.4 to 93.7% at the slice's length. So both targets are missed by about two points.
 Three rigs shared that machine, whose host was short of cores meanwhile. That build also puts more tables early than the first. We have not told the two causes apart, and tried no cure.
 Since then early saves [take turns](past-checks.md#escrows), which was not timed.
 
@@ -81,3 +81,37 @@ Seconds, on 16 quiet cores with 8 workers and 2 banks, in turns, with seed 9511.
 
 Only `library` lies outside the old range. The median of `relay` is 1.6 times the old one, but its runs differ as much within a build, and its nested tables open no escrow. That is not traced.
 On loopback the search with large tables gains nothing, since its saves share the cores with all else.
+
+## The rules in full
+
+| | a small table | a large one |
+|---|---|---|
+| Which | All that fit in about 2 MiB for each worker, or less in a large cluster. On a slow link, or beside the save of a large one, only those under 64 KiB. | Any other of 64 KiB or more. |
+| Its run's descendants | are **held**: they go on in the putter's bank, but none is committed. | run anywhere, in an **escrow**: what they count and emit waits there. |
+| They count once | the table is saved, or they have dropped it. | the table is saved or freed, or they have all finished. |
+| A reader on another worker | gets it from the putter. | [is moved](../docs/tables.md#reading) to the putter, or waits for the save. |
+
+A table that is freed first is never saved. No verdict waits for the save of a large table, and a worker that leaves or restarts finishes its saves first.
+
+**A put waits for its save** in these cases, and then gives any error itself:
+
+- Its bytes are a large file's.
+- The machine's unsaved bytes fill half the `--memory-budget`, and the worker has its part of that, or 32 of its large tables are unsaved. It saves two at a time.
+- The disks have lately been full, or the worker is leaving.
+- The task is sticky, a clean-up or over 256 KiB, has special [needs](../docs/resources.md), or has flushed, or an earlier run of it was hindered.
+- The run has made one of the calls of the first row below.
+
+`start_put` lets a run go on during such a save, and `finish_put` then waits for it and replaces any copies that have been lost since. It may fail if the table is of a file that has changed since.
+It also waits for a table of under 64 KiB.
+
+**What cannot be undone waits for large tables, inside its call.** The run leaves its slot meanwhile, and the wait does not count toward a time limit.
+
+| the call | waits for |
+|---|---|
+| `flush`, `checkpoint`, `spawn_once`, `wait_for`, `wait_as`, and a `spawn` or `emit` that [sends much ahead](../docs/limits.md#what-slows-a-job-instead) | the tables that the run passes on, and those of every escrow that it is in |
+| `emit`, an offer, `put_with`, `put_object` | the tables that it names |
+| `limit`, `on_failure` | the tables that it names and that this run has put |
+| any call that passes on a reference from `cx.kept` or a `static` | that table |
+
+**A save that cannot succeed is given up,** and its task runs again with puts that wait. That happens if the worker cannot reach the disks, if a writer's file fails, or if the disks stay full for 5 s or as long as the run had worked.
+If a run has left a reference to a lost table in `cx.kept` and a later run uses it, that worker joins anew, which empties `cx.kept`.

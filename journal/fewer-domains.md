@@ -26,3 +26,7 @@ And a new leader has not heard of other banks' disks, so it asks for three domai
 | 4 | never returns | 1.09 |
 | 6, with `--seconds 10 --task-ms 100` | never returns | 1.16 |
 | 3 | returns | 1.06 |
+
+## When a domain counts as gone
+
+**With only two domains, puts go on.** The copies go to three disks in both, on three machines if there are, and never to one domain alone. A third domain or machine gets its copy within seconds of its return. One whose disks have all hung or failed for 15 s counts as gone, but not one whose disks are only full or slow. Give all the workers of a machine the same domain, or a put may end on two machines.

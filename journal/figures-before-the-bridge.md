@@ -6,7 +6,7 @@ They are of many commits, and are kept here with the targets that they missed.
 
 These figures are from before the [latest fixes](cost-of-fixes.md), some of which cost speed.
 All with three replicas and fsync, and every answer checked. The details and the worse runs are in
-[performance on one machine](../docs/performance.md) and [on a fleet](earlier-fleets.md).
+[performance on one machine](earlier-figures.md) and [on a fleet](earlier-fleets.md).
 
 | | | on |
 |---|---|---|
@@ -34,7 +34,7 @@ then recognised. The tenth of it does not.
 - **A verdict within 5 s** needs [links between banks](channels.md#what-is-left) of some 0.5 MB/s after an outage, or more if results are large, and [disks](bugs/late-verdict-after-puts.md) that do not suddenly slow to under 2 MB/s.
 - **A deep search is still bound by its depth,** at 17 ms a level for tasks of 10 ms. It made 1.87 million tasks a second, where we aimed for
   2 million. While its slots are full, its long lines also [go slowly](../docs/scheduling.md). The current design has run the full 2 billion tasks only [on one machine](past-checks.md#at-52346ea8), and with empty tasks.
-- **A search that is bound by one machine's cores is [slower than it was](../docs/performance.md),** by a tenth to a fifth. With tasks that block, as
+- **A search that is bound by one machine's cores is [slower than it was](earlier-figures.md#against-the-baseline),** by a tenth to a fifth. With tasks that block, as
   provers do, it runs at 0.8 of the first working version's rate, where we aimed for twice that rate.
 - **That a [bound](../docs/bounds.md) reaches 4,000 workers in 250 ms is shown only in the simulator.** 200 real workers had it in 33 ms, and 500 on four cores in 133 ms, unless [their tasks took all the cores](bounds.md#how-it-spreads).
 - **That scopes and fair shares cost under 5% when unused is not shown:** we measured 1% on one workload and 7% on another.

@@ -35,6 +35,6 @@ in 11 minutes. That fits their last 20,000 events filling up.
 
 The test is `threads_end_when_they_are_idle_and_start_again_when_they_are_needed`.
 
-**The hour on the final code** had workers flat at 42 to 45 MB, but [replicas crept](../docs/performance.md#steady-load) from 67 to 74. That is still unexplained.
+**The hour on the final code** had workers flat at 42 to 45 MB, but [replicas crept](earlier-figures.md#steady-load) from 67 to 74. That is still unexplained.
 One suspect is the ring of the last 20,000 events, which that run took most of its hour to fill. But in two runs of 8 minutes, one that
 freed 186 tables and one that freed 52,800, a replica's mean by the minute moved between 84 and 91 MB alike, which hides any such difference.

@@ -1,5 +1,7 @@
 # Unsaved tables that are never nested
 
+Small ones [are nested again](nested-puts.md), in a simpler way.
+
 ## The problem, and how we knew
 
 A task's `put_with` [returned at once](one-put.md), like its `put`. But no bank knows what an unsaved table contains, so only workers' handles kept that. Every datagram, hold, loss and promise had to walk the contents through all levels.

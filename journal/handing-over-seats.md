@@ -40,3 +40,17 @@ Nodes with a link already learned new addresses. Reading found these gaps:
 
 To pick one of a name's addresses at random for each dial would have needed no plumbing. But a link to a useless replica stays open, and `stop` would give its orders to a different machine each time. So names and files are
 taken apart before anything is dialed, and again each second while a node is lost. A registry of our own would be one more thing that has to outlive the machines.
+
+## The rules in full
+
+If the spare fails before it has saved the last entry of the change, the old replica keeps the seat or gets it back. After that the seat is the spare's, even if the old replica has yet to exit.
+A spare that lags gets the seat only after 15 s, so give more notice than that. **The replica exits with 0, or with 7 after `drain`, only then.**
+
+| after | with no spare | exit code if its folder is still needed |
+|---|---|---|
+| SIGTERM | It ends at once. It waits 3 s if it hears no leader, or a spare was catching up. | 10 |
+| SIGTERM, with `--wait-for-spare` | It waits for one. Use this on spot machines. | 1 |
+| `allback drain` | The command fails and says so. The replica waits for one, without a limit. | It does not exit. |
+| SIGINT, or a second SIGTERM | It ends at once and keeps its seat, spare or not. Use this for a restart, as the systemd unit does. | 10, but 1 after SIGTERM with `--wait-for-spare` |
+
+A spare with room on its disk comes first. If it takes long to catch up, a second spare starts too, and the quicker gets the seat.

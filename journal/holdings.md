@@ -72,7 +72,7 @@ We tried keeping each level in a box, so that the tree moves fewer bytes. The ba
 
 ## Who is told
 
-Every bank logged the cancellation and the end of every scope. Now only its [audience](../crates/bank/src/bank/audiences.rs) does.
+Every bank logged the cancellation and the end of every scope. Now only its [audience](../crates/bank/src/bank/lifecycle/audiences.rs) does.
 
 | | why not |
 |---|---|

@@ -55,3 +55,13 @@ The model found no lost entry at these sizes. Where processes resume, they may d
 
 **What is left.** With one replica off, the restart of a second *machine* still stops the bank, and the promise now says so. A VM that
 is resumed from an old snapshot of its memory rolls the mark back with the disk. That was beyond the rule before, too, for a running replica.
+
+## The rules in full
+
+**If only the process restarted, it keeps its vote.** The proof is a token in `/dev/shm`, which counts only with the same machine, user, `--dir` and `--advertise`.
+A container keeps it only if its `/dev/shm` outlives it.
+
+A bank that waits for a replica does not give its seat to a spare by itself, since it cannot know that the replica is not
+merely cut off. Nor does an empty folder at that address do, since it may have been wiped after the seats moved to replicas that are not back yet.
+
+`disk-gone` needs no leader. It is refused while a replica answers at that address, unless its folder is empty and the bank has no leader.

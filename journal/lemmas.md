@@ -107,3 +107,19 @@ the structure is narrow, so that a chain takes a round trip for each thousand li
 
 Small tables now go past the machine's cache too. On one eight-core VM, in the tests' build, 100,000 tables take 5.3 s as a chain and 9.0 s as a tree, against 8.7 and 10.0 s through the cache (one run each).
 The 25 s that we first reported were mostly an overloaded machine. Each table still costs a question to its home and a fetch of its own. Fetching many small tables in one exchange is the next step.
+
+## What the guide's search gains
+
+This is the program of [the guide](../docs/proof-search.md), `examples/refute`. Shared statements make 9,381 steps of the 40 million ways to seat 11 pigeons.
+
+**Two to four times, on eight cores.** `plain` runs the same search on one core, takes only the best way, and has its lemmas in a hash map. Each row is from one eight-core VM, which also ran the bank.
+
+| | steps | `plain` | on 8 one-slot workers | goals finished |
+|---|---|---|---|---|
+| Rust, `waerden.py 3 9 77` | 4,075 | 42 s | 10, 16 and 21 s | 4,200 to 9,500 |
+| Rust, `pigeons.py 12 11` | 9,381 | 24 s | 9.2 to 10.1 s, three runs | 11,500 to 13,200 |
+| Python, `waerden.py 3 8 58` | 1,349 | 22 s | 7.7 s, with their start | 1,400 |
+| Python, `waerden.py 3 7 46` | 370 | 5.3 s | **6.1 s,** with their start | 1,200 |
+
+Goals beyond the proof's steps were second-best ways that it did not need, and they are why the first row varies. Van der Waerden's proofs use no lemma twice. The pigeons' live on lemmas, but do not need the looking ahead:
+with almost none, a goal took half a millisecond, and `plain` then proved 13 pigeons in 8 s, sooner than 16 workers did. A real SAT solver would beat all of these.

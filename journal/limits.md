@@ -74,3 +74,23 @@ The links of one watcher's, client's or operator's credential may take 512 MiB a
 the replica closes those that are furthest behind, or else the newest, and logs why. A worker keeps half of its 1,024 connections for tables for other workers.
 
 All the numbers are in [one module](../crates/protocol/src/limits.rs).
+
+## What each limit counts
+
+| at most | beyond that |
+|---|---|
+| **2 GiB** for all jobs with their results at one bank, until they are deleted. | `submit` is refused. A running job fails if it adds to its results or counters and then has over **64 KiB** of them, where a counter counts 272 bytes. Smaller jobs finish. |
+| **2,048 MiB** for the unfinished tasks in the memory of one bank, [counted like this](../docs/banks.md#memory-and-stalls). `allback bank --frontier-mb` changes it. | The job that has the most of them fails. Tasks that wait go to disk long before. |
+| **32,768 MiB** for [those on its disk](../docs/banks.md#a-frontier-on-disk), which `--frontier-disk-mb` changes, and what **its disk** has room for. | The job that has the most there fails. |
+| **4,000,000,000** unique tasks of running jobs at one bank. Each takes about 18 bytes of every replica's disk. | A job that gets a new [unique task](../docs/unique-tasks.md) there fails, unless it has at most a million at that bank. |
+| **64 MiB** that must stay free on the disks of a bank's replicas, besides room for a snapshot. | `submit`, `resume`, new pins and clients' tables beyond 10,000 are refused, and [growth fails the job with the most](../docs/banks.md#a-disk-that-fills). |
+| **2 GiB** for the unfinished shared goals of one bank's running jobs, [counted like this](../docs/shared-results.md#limits-and-costs). | The job that has the most of them fails. |
+| **128 GiB** on disk for the finished ones of one bank's jobs. | A job with more than 32 MiB of them fails when it adds one. |
+| **10,000** running jobs of one bank. | `submit` is refused. |
+| **100,000** pins at one bank. | `pin` is refused, unless it replaces one. |
+| **1,000,000** tables that one worker or client keeps references to, besides those that its tasks were given. | `put`, `references`, `pinned` and reading a result with references are refused. A task that passes that on is blamed only if its own run got half as many. Otherwise it runs again elsewhere. |
+| **16,000,000** references that all clients keep at one bank, in their hands or inside the tables that they put. A table with contents counts one more, and so do each 256 bytes of its clean-up task. | The same calls of a client are refused. Those of tasks are not. |
+| **16,000,000** references inside the tables that tasks have put at one bank, counted likewise. | A task's `put_with` or `put_object` there is refused if its job would have more than are left below 32,000,000. So a job with many leaves room for those with few. |
+| **2 GiB** for the clean-up tasks that wait at one bank. They count toward no other limit, but what they spawn does. | `put_object` is refused there. No clean-up is dropped. |
+
+In a result's nesting, a list, map, struct or variant is one level, and a variant with several fields or named ones two.

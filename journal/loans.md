@@ -31,7 +31,7 @@ hundreds that a bush reaches in a term would have spoiled all of it.
 A lends to B, B lends on to C, and B dies. Nobody knows of C, which is live and holds a reference. It would be easy to let C's read fail, since its run cannot count
 anyway. But P3 says that a live node's references are good, and C might be reading an outside object, or have left the reference in `cx.kept` for a later task.
 
-So banks use [epoch-based reclamation](../crates/bank/src/bank/epochs.rs), and never try to find out which line was lost. Three details came from working through the cases:
+So banks use [epoch-based reclamation](../crates/bank/src/bank/tables/epochs.rs), and never try to find out which line was lost. Three details came from working through the cases:
 
 - A borrower **lowers** a loan's epoch to its own. Then no descendant of anything that a bank covers is younger than that bank's epoch, and one round is enough.
 - A worker refuses old loans only 1.5 s after it hears of a new epoch. Sound lines have caught up with the log by then. Refusing at once would have stalled every chain at each loss.
@@ -172,7 +172,7 @@ Two bounds keep this safe and cheap:
 
 These go through the log instead: tasks whose key maps to a worker of another bank, tasks of over 16 KiB or with over 136 [unsaved tables](../docs/tables.md#unsaved-tables), the members of a new scope, flushed children, a task with thousands of children,
 and any task that is run again. A borrowed task that flushes or errs is claimed at once, and waits until it has been passed.
-So a line of very short keyed tasks is quickest with one bank: with two, [a hop takes](../docs/performance.md#hops) ten times as long or more.
+So a line of very short keyed tasks is quickest with one bank: with two, [a hop takes](earlier-figures.md#hops) ten times as long or more.
 
 ## Each loss, and its answer
 
@@ -205,3 +205,10 @@ The disks of a bank that is down could not be told of a free, so they get new co
 
 A task that crashes its borrower is claimed at once, and the dying process waits until it has been passed before it reports the crash. So that
 crash [counts](../docs/cli.md#a-task-that-crashes-its-worker) like any other.
+
+## Details that the manual leaves out
+
+[The manual](../docs/loans.md) has what a user must do. These details hold too.
+
+- Every datagram is encrypted and authenticated with AES-128-GCM, under a secret that its bank passes on over TLS.
+- No datagram waits for a name: a worker looks up its own `--advertise`, and tells the others the number.

@@ -54,7 +54,7 @@ a table that somebody else took out of another. If it then cleared no epoch, its
 So one case is worse than with circles: beside such a worker, a new table of another bank, or one with references, waits if a loss has it held back. All others are better, since no table waits for its age.
 
 **Readers still cross banks.** A worker with too many [readers](../crates/sched/src/spread.rs) polled its takers by datagram. With takers only in its own bank, one hot table would have had one bank's slots.
-So a poll that no datagram can carry [goes by way of the leaders](../crates/bank/src/server/deals.rs), unlogged, addressed to a worker or to a key. That also replaced the guess that a worker made where UDP is blocked.
+So a poll that no datagram can carry [goes by way of the leaders](../crates/server/src/deals.rs), unlogged, addressed to a worker or to a key. That also replaced the guess that a worker made where UDP is blocked.
 A dealer no longer hears that a helper has died, so it drops one that leaves four polls unanswered.
 
 **A write-off concerns every bank.** A lost table no longer keeps what was inside it, and a worker anywhere may have taken that out. The inner table's home now sends each bank a share to hold back. So credit does the counting, and no bank needs news of another's epochs.

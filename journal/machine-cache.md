@@ -63,3 +63,12 @@ for room, as if other readers were in the way, and could then be sent to the sam
 a fault of 20 s the job took 7 s when frozen and 3 s when full, against 1.2 s without (one run each). In two of the first four runs with a frozen disk
 one identity was fenced, on a machine with a load of over 60. We did not find out why. The one call that could block outside the pool, closing a
 file, was moved to a thread of its own, and the next four runs had no fence.
+
+## At the edges
+
+When room is needed, the longest unused copy goes.
+
+- **Without `--trust-cache-disk`, damage costs time, and never gives wrong bytes.** If a mapped file is changed, the runs that had it do not count, and their worker restarts.
+- Each copy takes a file descriptor. A worker that is short of those shares no further copies, and may pass its budget. Its provers then get temporary files, which are locked in memory and checked too.
+- Mapped bytes stay valid after a free or a fence, and take up room until they are dropped.
+- A client has a cache of its own. Its budget is half of the memory of its machine or container, and at most 16 GiB. Beyond that it uses the rest of its memory while a table is mapped, or `/var/tmp` with `ALLBACK_TRUST_CACHE_DISK=true`.

@@ -24,3 +24,6 @@ Those that are still open have tests in [known](../known/README.md). [One watch]
 | `ctrl_c_while_the_cluster_is_away` | The job would have to end with its client's identity, and so at each fence. |
 | `crashed_worker_returns_into_an_edit` | A worker cannot tell a restart after a crash from one that is meant to load the edit. |
 | `du_fails_a_job`, `neighbour_is_charged_for_a_look` | inotify does not say who has looked. To excuse the run would have a long task start again for ever, and to let it count could give a wrong answer. |
+| `equal_arguments_are_refused` | The digest that `flush` has would end it. But it ignores a dict's order and which lists are one object, and a task can tell both. Whoever mends `[[0] * 3] * 3` and submits again would silently get the old job's answer. To ignore only which texts are one object takes the slow pickler for every `submit`, and changes the bytes that stored jobs are known by. |
+| `overridden_default_is_poisoned` | The client must count the value toward the job's identity exactly if workers do not poison it, or two seeds would be one job. A worker cannot know that of an earlier client, so the plan needs a new field. |
+| `own_timeout_is_excused_for_ever` | To charge every prover that has children after 16 kills would end it, but a SIGKILL from outside is promised to blame nobody. |

@@ -19,3 +19,8 @@ So the relay has one second of patience, which waiting uses up and which each by
 Under `up`, 400 MB of printing filled a disk of 300 MB, and the bank on it stopped. A limit for each file does not bound the sum, with 4,000 workers or a log for every Slurm allocation. Pipes into `up` would
 stop all nodes when it is paused, and miss Slurm's logs. So `up` watches the folder's total, and cuts the largest files in place. Its writers append, so they need not be told.
 Between two looks, 50 ms apart, the total can overshoot by what tasks print in that time.
+
+## The relay in figures
+
+**Output that nobody reads stalls no task.** If a worker writes to a pipe, a socket or a terminal, a process called `output-relay` passes that on. It waits for up to 1 s, and then drops
+  what the reader cannot take, and says how much. A reader that takes 250 KB a second misses nothing. Keep a log file of your own off a bank's disk.

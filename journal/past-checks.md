@@ -1,6 +1,6 @@
 # Past runs of the black-box check
 
-Each whole run up to 304a1137, with what failed in it. [Faults](../docs/faults.md) has the current one.
+Each whole run up to a3ab9cd6, with what failed in it. [Faults](../docs/faults.md) has the current one.
 
 Commit **a184a50** was checked once on one machine, and **no promise was broken**. The run on 20 machines is of the older d3f06fb, which had no
 [loans](../docs/loans.md) and no shared cache, and was not repeated. Three fixes came later. After the last of them, at c3844ad, all 83 scenarios were run again with seed 6201.
@@ -324,7 +324,7 @@ with 100 ms of tolerance, and P5's limits with none.
 ## The check can fail
 
 `check/planted.sh` built six bugs into d3f06fb, one at a time, and the quick share caught each. `sim/planted/run` does likewise for
-[the simulator](../docs/simulator.md), which caught all 16 of its own.
+[the simulator](../sim/README.md), which caught all 16 of its own.
 
 | planted bug | found broken | for example |
 |---|---|---|
@@ -385,7 +385,7 @@ written them [reviewed that](black-box-check.md#a-new-scenario-that-failed). [Th
 - **P5 needs a machine that keeps up.** At an earlier commit, with 30 scenarios at once, in the dev profile and at a load average of 130 on
   32 cores, a bank took up to 4 s to answer with no fault at all, and two jobs ran nothing for 5.1 and 5.4 s.
 - Loans, the shared cache and the removal of banks were not checked on real machines.
-- The clusters are small, and nearly all loads leave slots free. [The simulator](../docs/simulator.md) tries far more schedules, and found
+- The clusters are small, and nearly all loads leave slots free. [The simulator](../sim/README.md) tries far more schedules, and found
   [a bug](bugs/third-bank.md) in a commit that had passed here.
 - On one machine the disks' images are in memory and the network delays only datagrams, and only as a fault. No test tears a 4 KiB block.
 - On the 20 machines, faults came at set times, and only 57 short jobs were struck in their last moments. Banks of five, and old, damaged or
@@ -401,7 +401,7 @@ With seed 228339038, nine at a time on 32 quiet cores, 161 of 164 scenarios pass
 |---|---|
 | `full-disks` | A `submit` was refused for lack of room on a replica's disk, as the manual says. The check expects it to wait. |
 | `links-shared-faults` | Two jobs ran nothing for 6.0 and 7.3 s, while 16 workers filled one link of 10 MB/s. |
-| `links-between-banks` | Two verdicts took 5.2 and 6.0 s, on links of 0.5 MB/s. That is below [P5's floor](promises.md). |
+| `links-between-banks` | Two verdicts took 5.2 and 6.0 s, on links of 0.5 MB/s. That is below [P5's floor](../docs/promises.md). |
 
 ## The check once confused its own runs
 
@@ -429,7 +429,23 @@ Smaller tables are still held, and a save may begin after a hold. On links twice
 
 On a machine with a load of 70, `escrows-calm` passed, `escrows-brief` stalled for 7.9 s, and `escrows-write-off` for 5.2 s. So the load was not the whole cause. In the first, a run had put a table and was held.
 The allowance for held tables assumes that they get the link. But a worker could have 32 early saves under way, each with its own connections. They now take turns, two at a time.
-After that `escrows-brief` passed, and `escrows-kills` had stalls of 5.0 and 5.5 s, and `escrows-write-off` two of 7.7 s, in one run each. Those were not traced. **So P5 is still missed there.** What reaches a disk from other workers takes no turns, and nor do puts that wait.
-The cure may be to let escrows take over from holds whenever a link is busy, or to have disks serve awaited saves first. Until then `escrows-brief` is among the known issues' tests, unchanged, and not among those that must pass.
+After that `escrows-brief` passed, and `escrows-kills` had stalls of 5.0 and 5.5 s, and `escrows-write-off` two of 7.7 s, in one run each. Those were not traced. [They have been since](stalls-beside-escrows.md), and `escrows-brief` is `quick-escrows` again.
 
 With a planted bug, by which a void escrow's counters count as well, `escrows-kills` broke P6 in 22 jobs. The second witness said nothing, since it does not cover counters.
+
+## At a3ab9cd6
+
+Commit a3ab9cd6 ran with seed 228339038, in a release build without link-time optimisation. Eleven scenarios ran at a time, on 32 cores that did nothing else.
+
+    cargo build --release && python/test.sh && sudo target/release/allback-check run --seed 228339038 --jobs 11
+
+**Of 169 scenarios, 166 passed and 3 failed.**
+No `done` was wrong, no table was freed early, and within the failure model no checkpoint and nothing else that was confirmed was lost.
+
+| failed | why |
+|---|---|
+| `nomads-calm` | A client did not finish, and 180 files outlived their references by up to 92 s. |
+| `hostile-faults` | A client did not finish. |
+| `links-between-banks` | A verdict took 6.1 s, on links of 0.5 MB/s. That is below [P5's floor](../docs/promises.md). |
+
+All three are [known issues](../docs/known-issues.md). Elsewhere the slowest verdict took 3.1 s, the longest stall 3.6 s and the slowest free 29 s. In all, 17 fences hit nodes that counted as healthy.

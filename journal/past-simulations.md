@@ -1,6 +1,6 @@
 # Past runs of the simulator
 
-[The manual](../docs/simulator.md) says what the simulator does, and has its latest runs. A seed's run changes with the code, so these replay only at their commits.
+[Its README](../sim/README.md) says what the simulator does, and has its latest runs. A seed's run changes with the code, so these replay only at their commits.
 
 ## At d3f06fb
 

@@ -70,3 +70,25 @@ With 100,000 tables of 1 kB, a suspend took 4.1 s and a resume 14.3 s. Many mach
 - A draining worker stays for a table that a run holds, even if that run's job has been suspended or cancelled. A Rust task that never looks at `is_cancelled` so keeps its worker until the drain's time is up. The copy is whole by then.
 - A job that refers to an object with a clean-up is refused. To carry the clean-up along, the old cluster would have to drop it, though another job or a pin may refer to the same object. With a backup, both clusters would own it.
 - A resumed job's tables all have their home at the client's bank, and the client holds all at once. That is where the limits of a million tables and 16 million references come from. `suspend` checks them, so that it ends no job that could not come back.
+
+## The rules in full
+
+A copy checks the tables that are there, and writes only those that are missing or damaged. It also writes a small table again once most of the file that it shares with others is unused, so a copy is at most twice the size of its tables.
+Tables that stay get the new copy's date, so a purge by age does not take them sooner. In S3 that takes an upload, which a backup makes for a table after 12 hours, and a suspend after one.
+
+Workers need no setting, and get no key: the command signs each of their requests, which is then good for one object and about a quarter of an hour.
+
+| | |
+|---|---|
+| `suspend` fails, or is killed or interrupted | The job goes on, after at most 10 s. The place still has its last whole copy. What the try has left goes as the next one begins. |
+| The job is given a `retry` or a new program meanwhile | `suspend` starts over, so that the copy has it. Once the job has ended, `retry` is refused until a `resume` has loaded all of it. |
+| The banks hear nothing of `suspend` for 10 s | The job goes on, and `suspend` starts over. It fails after 8 tries. |
+| A place does not answer | A worker leaves it to others after 3 s, or after 30 s if it has answered before. The command fails after 2 minutes for a file in a folder, or after three tries of a request to S3. |
+| A bank is down, cut off from another, or being removed | `suspend` waits, and the job goes on meanwhile. It also waits for another of the same job, and while 32 are under way at the job's home. |
+| A table has no live copy, or its home goes down | `suspend` fails about 5 s after the last worker with a copy was fenced, or after 30 s without the home. The job goes on. |
+| Workers die, leave or join | The copy goes on. Their tasks of this job run again once the pause is over. |
+| A backup replaces the copy that a `resume` is reading | `resume` starts over with the new one, and writes a note in the place that keeps that one until it has finished. If it is killed, that copy's room stays taken: at most three are kept so. If it may not write, it needs a gap between two backups. |
+| A file of the copy is damaged, missing or from another copy | `resume` names it, and starts nothing. |
+| `resume` is killed | Its tables are freed. No task has started, and the job fails after a minute. Repeat the command, which begins anew after at most 10 s. |
+| `resume` fails | It leaves nothing, and a suspended job that it was to replace stays, with its results. |
+| The job has ended before `suspend` | That is an error, and nothing is copied. Read its results from the cluster. |

@@ -29,7 +29,7 @@ The first now needs only some worker, and the second only that the workers of `d
 ## What crossing costs
 
 A task for another pool goes through its bank. In a line of empty tasks that changes pools at every step, one takes 2.0 ms in Rust and 1.7 ms in Python. With many lines, one bank passes 270,000 a second.
-The [guided search](../examples/guided.py) has 59 stacks in a batch, and takes 5.1 s, of which its model sleeps 3.4. All are single runs of the dev profile, on four cores of a busy machine.
+A beam search that made its own batches of 59 took 5.1 s, of which its model slept 3.4. All are single runs of the dev profile, on four cores of a busy machine.
 The main job was not timed beside a pool.
 
 ## Tasks by name

@@ -67,3 +67,24 @@ A batch that is on its way at an upgrade is encoded anew, so the sender now says
 
 The golden cluster paid at once. With the first new fields, its bank panicked when a job was deleted: the state had a sum of `size_of::<Job>()`,
 and the new release took more away than the old had added. Such sizes are constants now.
+
+## What `stop` does, and how it can fail
+
+Each bank puts a **barrier** into its log, and applies nothing after it. Each replica writes its state to the file `portable-state`,
+with the name of every field. Once most replicas of every bank have done so, all exit with code 8, which the systemd unit does not restart.
+The next start turns that file into a new log. Until most of a bank's replicas have done so and found each other, it can still go back to the old release.
+
+Tasks take three times as long from a release that wrote format 1 or 2. No table is moved.
+
+| if | then |
+|---|---|
+| a bank has no leader, or a disk has no room | `stop` fails after `--connect-timeout`, and has stopped nothing. |
+| `stop` is interrupted | The replicas that have not exited go on 3 s later. Start any that have, and run it again. |
+| a replica is down, or is killed meanwhile | `stop` names it. At the next start it gets the state from the others. Under a new release, it first moves its old log to `damaged-*`. |
+| a replica is slow to save | It gets as long again as the majority took, and `--connect-timeout`. Then it counts as down. |
+| most of a bank's disks hang | `stop` fails after 30 s, a second for each megabyte of state on one disk, and `--connect-timeout`. The other banks go on. |
+| the cluster is stopped already | `stop` fails, since it cannot tell that from a crash. |
+| `portable-state` is damaged | It is moved to `damaged-*`, and the replica catches up. |
+| `up` cannot stop its banks within 3 s, or gets a second Ctrl-C | It kills them. Nothing is lost, but the folder is not stopped. |
+
+A spare is never stopped, and needs nothing: it moves its old log to `damaged-*` when it gets a seat.

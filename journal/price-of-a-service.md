@@ -9,7 +9,7 @@ Then [a run against fac8da89](rates.md#at-1d1a2d13) found `scatter` up to a quar
 
 ## Against 6b514bc1
 
-Each is `taskset -c 0-15 allback bench ... --workers 8 --banks 2`, with [the manual's flags](../docs/performance.md#rates) and seeds 9701 to 9703. The commits ran in turns on a quiet 32-core VM, with no warm-up. Every answer was right.
+Each is `taskset -c 0-15 allback bench ... --workers 8 --banks 2`, with [the usual flags](earlier-figures.md#rates) and seeds 9701 to 9703. The commits ran in turns on a quiet 32-core VM, with no warm-up. Every answer was right.
 
 | | | thousand tasks a second | banks' µs a task | workers' µs a task |
 |---|---|---|---|---|

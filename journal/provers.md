@@ -32,3 +32,13 @@ A saved copy on disk would not do: most workers have none of a given table, it h
 prover unchecked. Writing the cached copy out would double its memory. So on a prover's worker the cache itself is made of
 `memfd` files, sealed against every write but through the store's own mapping, and the path is under `/proc`. A test tries to
 overwrite and to truncate one. Other workers keep anonymous memory, which needs no file descriptors.
+
+## Details that the manual leaves out
+
+[The manual](../docs/provers.md) has what a user must do. These details hold too.
+
+- The `PATH` that `map` gives is the copy in the machine's cache, so all its provers map the same pages and nothing is copied. No prover can change it for another.
+- A mapping stays valid for as long as you keep it, but once the task has ended it no longer counts toward `--memory-budget`. A prover that still maps a copy on disk after the cache has dropped it is replaced before its next task.
+- `read` fetches only the blocks of 1 KiB that its bytes are in. After `drop`, what the task has said of the table still holds, and its file lasts until `unmap`.
+- A task whose prover passes its own `ulimit -t` first gets a new prover, and is charged only there.
+- The verdict names the task, the signal or exit code, and the last 2 KiB of the prover's standard error.

@@ -87,3 +87,18 @@ A job's interpreter starts twice, since the first one only reads the hash secret
 - State inside an installed package does not travel. Ordinary use of sympy, mpmath, z3 and `re` changed 10 of their 5,934 variables, so a comparison would raise false alarms.
 - Poison cannot see `is`, so [its name is guarded](values.md) too. Variables that only name a constant or another variable's object get the client's value.
 - A random generator of a class that we do not know is copied like any other object.
+
+## Details that the manual leaves out
+
+[The manual](../docs/programs.md) has what a user must do. These details hold too.
+
+- Arguments and results are copies, as `pickle` makes them, but sympy's objects are not evaluated again. A changed variable is copied with all attributes of your objects, whatever their `__getstate__` leaves out. Addresses, hashes of classes and of `None`, and the order of sets are not kept. **Give a class that stores its hash a `__reduce__`.** Without that, only a hash of texts and numbers is accepted, only within its job and its client, and slowly unless it is a plain `hash((name, args))`.
+- A known package's variables, but for caches, are compared with those of a clean import, whichever code has changed them. For any other package, every loaded test counts as having run under pytest.
+- Compiled code or a known package can sort a dictionary's values by `type` or `is`, and so pass over a value that could not travel.
+- To see what you have changed, `submit` imports your modules once more, in a new process and a read-only copy on your machine. It does so again only after a change to your files or environment, or to check a known package that differs.
+- The copy has one path on every machine. A `Path` into it equals yours to the same file, and so does its text in a tag or a statement. In a result you get yours.
+- A variable of the environment that your code sets by name travels if the job's code names it, or if its value is a number below 1000 or is written out in a file that the workers import.
+- Two tasks cannot have one name. Only a reload, or a notebook's new definition of the same function, replaces a task.
+- Of a large folder, the code that travels is its Python files, compiled extensions and libraries, and each package by the same rule.
+- When a task opens a placeholder, the job's other runs on that machine start again, uncharged.
+- Every name in the client's folders and project travels as a placeholder, at any depth. Of hidden folders, virtual environments, caches, `node_modules` and all outside the project, only the nearest names travel. The rest are links, and to follow one fails the task too.

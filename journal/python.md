@@ -60,3 +60,11 @@ maturin builds either an extension or a binary, so a short build backend builds 
 The Rust client's calls wait out any outage, so polling with timeouts would have needed a second form of each. Instead each
 call runs on a thread of its own while the caller looks for signals. `run` cancels its job on Ctrl-C, but waits at most 2 s
 for that: a stuck cluster is the usual reason to press it. A test stops every node with SIGSTOP first.
+
+## Details that the manual leaves out
+
+[The manual](../docs/python.md) has what a user must do. These details hold too.
+
+- A client that you do not close leaves the cluster when the program exits, also at Ctrl-C.
+- A `--python` worker has one slot unless you give it more.
+- The processes that a task forks end with the worker.

@@ -1,6 +1,6 @@
 # Rates since fac8da89
 
-Every run here had three replicas, fsync and TLS, and a right answer. The two commits of a table ran in turns, with no warm-up. [The manual](../docs/performance.md#rates) has the flags.
+Every run here had three replicas, fsync and TLS, and a right answer. The two commits of a table ran in turns, with no warm-up. [The page of earlier figures](earlier-figures.md#rates) has the flags.
 
 ## At c2348ff6
 
@@ -50,9 +50,9 @@ The same, with seeds 9601, 9602 and 9603, on a quiet host. Rates are in thousand
 | `relay --depth 500`, ms a hop | 0.89, 0.56, 0.75 | 12.4, 7.3, 6.5 | | |
 
 In each turn `scatter` lost 19 to 25%, `lemmas` 20 to 37%, and the searches 6 to 21%. The banks' time for a task rose far more than the workers'.
-At dcc839bd, [on a crowded host](../docs/performance.md#rates), `scatter` had looked level.
+At dcc839bd, [on a crowded host](earlier-figures.md#rates), `scatter` had looked level.
 
-Python's empty tasks are four to six times slower than when they [ran inside the worker](../docs/performance.md#beside-ray-dask-and-celery), and its keyed hop takes 5 to 6 ms where it took 1.2 to 2.0.
+Python's empty tasks are four to six times slower than when they [ran inside the worker](python.md#against-ray), and its keyed hop takes 5 to 6 ms where it took 1.2 to 2.0.
 Those were other VMs, and the chain now had 200 hops and not 500. We have not traced the hop.
 
 ## Against 6b514bc1
@@ -71,7 +71,7 @@ Commit 2d3e3c94, which spares a lone job the search for its turn, is in neither 
 ## Against 83d1aa16
 
 That commit is from before [loans within a bank](local-loans.md) and [flat unsaved tables](flat-unsaved-tables.md). Much else changed between the two, so no row is the cost of one change.
-The seeds are the same, on another VM, whose cores waited 125 to 386 s for the host's in each turn. [The main job's shape](../docs/performance.md#the-main-jobs-shape) had 32 cores, and lost 3 workers and 3 leaders in each run. The others had 8 workers on 16 cores.
+The seeds are the same, on another VM, whose cores waited 125 to 386 s for the host's in each turn. [The main job's shape](earlier-figures.md#the-main-jobs-shape) had 32 cores, and lost 3 workers and 3 leaders in each run. The others had 8 workers on 16 cores.
 
 | | 83d1aa16 | 404263af |
 |---|---|---|

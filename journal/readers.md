@@ -41,3 +41,10 @@ On 4,000 workers it fetched 0.96 and 0.97 times what was needed: see [the figure
 
 **Left as it is.** Tasks that are not keyed go where they did, whatever they map. A bank still asks the worker with the longest queue first, even if that one is going
 to keep its readers, so other work may spread more slowly meanwhile.
+
+## When a reader gives way
+
+- A large table that is still being saved is read at once only at its putter. A task of a type that seldom maps is moved there in the same way. Any other reader waits, and the table's home tells it of the save.
+- `read` fetches only the blocks of 1 KiB that it touches, until a whole copy would be cheaper.
+- A task that waits for bytes leaves its slot to another, up to `--waiting-tasks` at once, and gets `Cancelled` promptly if its job or scope ends. Beyond that many, one that gets nowhere for some seconds gets `Cancelled`, and runs again without blame. So does a task of several slots, after 10 s or half of the time that it has worked. If either waits for an unsaved table, it gives way to other jobs once it has waited as long as it had worked.
+- If no live worker has a copy, the read waits and warns. A worker that reaches none for four seconds gives `Stalled`, and the task runs elsewhere, without blame.

@@ -13,7 +13,7 @@ By hand that took `cancel`, `wait`, `delete` and `resume`, and gave exact counts
 | End the old account with a hidden verdict, and then resume | It frees the disks first. But a rewind that cannot be finished has then destroyed a job whose disks might have come back. |
 | **Build an understudy, and swap in one entry** | Chosen. Until that entry nothing has changed, so there is no step at which a client must not die. The price is room for the job twice. |
 
-The [understudy](../crates/bank/src/bank/rewind.rs) is an ordinary [load](resuming.md) without a name. It names the id that it is to replace, so of two clients the later finds that it has nothing to do.
+The [understudy](../crates/bank/src/bank/lifecycle/rewind.rs) is an ordinary [load](resuming.md) without a name. It names the id that it is to replace, so of two clients the later finds that it has nothing to do.
 Whatever decides the job's verdict also cancels its understudy. That is all that keeps a user's cancel or a task's failure from being rewound: the home decides, in the order of its log.
 The new account keeps a list of the old ids, which moves with it when its bank retires, so a plain `wait` knows nothing of all this.
 
@@ -43,11 +43,31 @@ Only the task's own code knows whether its error came from that table.
 | A flag on every path that an error takes | It would have to pass through users' code, in three languages. |
 | **Strand a job only as it would fail, if something has been written off since its account began** | Chosen. A job that lost nothing carries on. A task's own fault costs one needless rewind, and then fails the new account, which has seen no write-off. |
 
-The same holds where a task would be parked or replaced, since its job's home judges that too. A client that meets a written-off table, in a backup or among the results, strands the job at once.
+The same holds where a task would be parked or replaced. A client that meets a written-off table, in a backup or among the results, strands the job at once.
 
 If the home is the lost bank, nobody would know that the job was to go on, and a plain `wait` would be told that it is lost. So the first bank, which is never written off, keeps a **stand-in**: the job's record and ids.
 At first it was only told after the fact, so that no cancel depended on it. But a verdict that a cut-off home gave was then undone by its write-off, against P6. Now the home shows a verdict, and answers a cancel, only once the
 first bank has said that the stand-in is gone. The tasks are dropped at once all the same. That costs one round trip between banks, and only protected jobs pay it.
+
+### Who knows of the write-off
+
+**A wrong guess: that the job's home judges every task that is given up, and knows of the write-off by then.** A task whose error is final, or that is over a limit, was replaced at its own bank, where nobody knows that its job is protected.
+The job could be `done` with a fallback's answer. And word of written-off disks travels beside the channels, so the failure could reach the home first.
+
+| option | |
+|---|---|
+| Send the task home before it is replaced | Every job with `on_failure` would wait for its home, and its replacements would gather on the home's workers. |
+| Strand the job when its count of replaced tasks rises | It needs no message. But a backup could be cut in between, and the home may still not know. |
+| Ask the first bank as the stand-in is withdrawn | A task that was replaced long before the write-off would send the job back at its very end. |
+| **A report with a share, by way of the first bank** | Chosen. The task is replaced or parked at once, and the share keeps the job from ending or being cut. The first bank, which decides every write-off, dates the report. |
+
+Only the home of a job that can go back sends it there. Other jobs pay one small report for each task that is replaced. While the first bank is down, a protected job whose task has failed so runs on, but it could have had no verdict anyway.
+
+### Changes that only the home had heard
+
+`update` and `retry --program` were confirmed at once, and the stand-in heard later. A write-off in between brought back the old deadline or program. `cancel` is simply refused until the stand-in is gone, and the client asks again.
+That cannot serve here: a deadline "in an hour" is another at each try, and a program begins a new era each time. So the reply follows the stand-in in the lane for credit, and goes to the client from the first bank.
+A reader has no bank of its own, so the leader keeps its answer until the first bank has replicated that batch.
 
 ## Whose table is missing
 
@@ -82,3 +102,18 @@ What backups and a rewind cost a job of full size has not been measured.
 
 A client took home's word that a result's table had a copy. Home names a dead worker until it is fenced, and two workers that died together were fenced 50 ms apart. In between, the first one's task ran again, and the job was `done` with its table gone.
 Now the client asks a worker for none of the table's bytes, which that answers only if it has them. To look twice, a lease apart, would have put off every such verdict by 3 s.
+
+## An object spared the other results their confirmation
+
+The search for a job's tables began as the first half of a backup, and so refused an object with a clean-up, and more tables than a client may hold. The client took that for leave to go on, since no backup could have those.
+But it passed over the whole page of up to 10,000, and the job was `done` with a lost table beside one object. And the job could have gone back, to a backup from before that result. The search now refuses nothing.
+
+## When the client dies
+
+| | |
+|---|---|
+| It dies during a rewind | The job is as it was. Another client begins anew after at most 10 s. |
+| It dies before the first backup | A new job starts after a minute, and cannot go back until it has a backup. |
+| It is dead when the job ends | A plain `wait` gets the verdict. If the job's results have tables and nobody waits, `status` has a wait of the kind `confirmation`. |
+| A backup or a rewind fails | The last whole backup stays. The command warns, `status` has a wait of the kind `backup`, and it is tried again within 10 s. |
+| Something is written off | A protected job that has a backup and has lost something stops, and waits for a client to rewind it. `status` has a wait of the kind `rewind`. |

@@ -61,3 +61,19 @@ authority could be changed by its holder.
 lending them tasks. Secrets belong to identities, so each worker drains and joins anew when it hears of such a revocation. A task that outlasts the
 drain runs again. Changing the secret in place would avoid that, at the price of a new message and two live keys for each worker, for a rare event.
 A bank that had not yet applied the order could still tell the revoked worker a new secret: [that came later](bugs/revocation-came-late.md).
+
+## Who hears of a revocation, and what bounds a stranger
+
+When `revoke` returns, the decision is saved for good at the first bank, and at a second if there is one. If no second one answers it gives an error: the decision stands, but repeat the command later.
+The other nodes hear of it in a moment, or when they are next in touch. Each then breaks off its connections to the holders, and refuses new ones.
+
+A worker that starts lets nobody in until the first bank has said who is revoked, or else every other bank has. Clients and watchers are told when they connect.
+A replica that starts takes no log from one with another credential, until half of its peers have said who is revoked. If they have all moved, it asks at its `--join` and `--peers`.
+A replica with an empty folder asks only there, so give it its bank's seats as `--peers`.
+
+- **Strangers** can neither read nor change traffic, nor join. They can see 13 plain bytes each way: the
+  protocol version, and which service is wanted. A stranger's handshake is dropped after five seconds
+  and a node keeps at most 1,024 in progress, which bounds its memory. A flood of them can still delay
+  new connections, so keep the ports off the open internet.
+
+Input from trusted nodes is checked too, against bugs. A frame is at most 32 MiB, memory for it is taken only as its bytes arrive, a link whose peer is 128 MiB behind is closed, and the decoders are [fuzzed](../fuzz).

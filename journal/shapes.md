@@ -3,7 +3,7 @@
 ## The problem, and how we knew
 
 allback was near its bound on `search`, `relay` and `library`, for which it had been tuned, and far from it on programs that were drawn at random. Each miss had
-been given a rule of its own. [`bench shapes`](../docs/workloads.md#shapes-programs-that-nobody-chose) draws a new program from every seed, so a rule that fits one shows as nothing in the median.
+been given a rule of its own. [`bench shapes`](../bench/README.md#shapes-programs-that-nobody-chose) draws a new program from every seed, so a rule that fits one shows as nothing in the median.
 
 ## Choices
 

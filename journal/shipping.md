@@ -51,3 +51,19 @@ One Python worker, a binary tree of empty tasks, processor time of the worker an
 
 The tests of Python's `Context` run a second time with the tasks shipped. That found that two maps of a table had two addresses. Reading the path of a result found two ways to a wrong
 float: `serde_json` may round the last digit unless asked not to, which installed provers suffered too, and CBOR's values would have printed a float that fits in 32 bits with too few digits.
+
+## Details that the manual leaves out
+
+[The manual](../docs/programs.md) has what a user must do. These details hold too.
+
+- If it puts the folder that they came from on `sys.path`, it still imports the copies.
+- Any other write, by a prover, a child process or compiled code, fails the task and names the file. If the copy is in tmpfs, so does opening a file for writing, as SQLite does without `mode=ro`.
+- In a prover's arguments and results, `/.allback-own-folder` stands for its folder, so such a path also works in a later job. Provers get the path, and a client gets that text. A table's bytes are never changed.
+- A `node.key` or `ca.key` is left out wherever it lies, and so is a link to one, and any text that has a private key in PEM, unless it is code. In a zipped Python package, such members and hidden ones are made unreadable. A zip or tar file with a `node.key` or `ca.key` is refused. So is any other file in which a key from `allback credentials` shows, under any name. For that, up to 64 MiB of each file are unpacked, if they are packed by zip or gzip, or by a bzip2, xz or zstd that the machine has.
+- The submitter follows a link to it, and a worker for which that path still has a link leaves the job to others. A machine's workers share that copy, and no other user can read it. While one user's workers have it, another's leave the job's tasks to them. If a part of the copy is changed or deleted, the tasks run again in a new copy.
+- A `du` or `find` through the whole copy does no harm.
+- A worker removes the files with the program's last process, and also removes those that a killed worker has left there.
+- It needs `/dev/shm`, one instance of inotify, and for each worker a watch for each file and folder in the copy.
+- Before Linux 5.11 a user has only 8,192 inotify watches by default.
+- After a write in their folder, an owner's new jobs may start cold for 10 minutes. A cold job takes 0.2 s more on a worker that has run nothing for its program lately.
+- Workers hear of a job's new program within a fraction of a second, or once their banks can reach the job's home. The job's log names each task that stays in the old program.

@@ -12,7 +12,7 @@ On 32 cores the main job's shape uses 89 to 91% of its slots, but its tables cro
 
 ## The quarter
 
-The fleet and the command are [in the docs](../docs/performance-fleet.md). Every row is one exact run of seed 7101 with two machines killed, on 6d647472 with [a trace](../lab/slice). Letters name sets of VMs, whose speeds differ.
+A quarter of [the slice](../docs/performance-fleet.md) has 5.5 million tasks, a depth of 275 and 825 tables. It ran on 2,006 workers on 118 two-core VMs, with 4 banks on three more. Every row is one exact run of seed 7101 with two machines killed, on 6d647472 with [a trace](../lab/slice). Letters name sets of VMs, whose speeds differ.
 A set's second run finds pages that are warm, which takes a third off the making of a table. So only differences of over 10 s mean much. The 70% of fac8da89 had another seed and other VMs, and we did not run it again.
 
 | | VMs | seconds | of the slots | slowest chain: making, saving, queueing | a save | fetched |

@@ -82,3 +82,20 @@ Each allocation is one batch job on one node. Its workers use the cores that Slu
 It runs `squeue` once in 10 s, and not at all while it has no allocations. It touches only jobs named `allback:FOLDER`. Ports, credentials and caches
 are each cluster's own too, so several can share a login node, and Slurm's nodes. The status page takes any free port if 7480 is taken.
 Other users of the login node can read it, unless you give `--http-password-file`.
+
+## What the scaler does, and when
+
+| when | |
+|---|---|
+| tasks wait for slots | It asks for enough allocations to give each a slot, up to `--max-allocations`. It prints Slurm's reason while one is queued. |
+| a task keeps erring, or excusing itself | It asks for one more allocation, until there are three, since those that it has may be sick. |
+| the tasks have fitted in fewer for `--idle-timeout` | It cancels those that are still queued, and then drains those that hold no task. |
+| an allocation nears its time limit | It is drained, and replaced if tasks wait. A task that has not finished by then starts again elsewhere, so **a task must fit in one allocation, or take [checkpoints](../docs/checkpoints.md).** |
+| Slurm ends an allocation, or its node fails | Its tasks run again, as after any [fault](../docs/promises.md). Slurm signals a task's child processes too. The task must then raise an error, which is not charged, and not take their silence for an answer. |
+| one is suspended, or its workers hang | Another is asked for, and it is cancelled after about 2 minutes. |
+| one ends before any worker has joined | It shows the end of its log, and waits ever longer before the next. |
+| a command of Slurm's fails, or hangs for 30 s | It asks for no more until `squeue` answers again. If a stop cannot cancel them all, it says so and exits with 1. |
+| `--sbatch` names other `--clusters` of the site | They all go to the one that Slurm picks for the first, until none is left. `--array`, `--wait` and `hetjob` are refused. |
+| the cluster has been killed | Each allocation ends by itself after `--idle-timeout`. A cluster that resumes before then takes them over. |
+
+The scaler runs `squeue` once in 10 s, and touches only jobs named `allback:FOLDER`, so several clusters can share a login node.

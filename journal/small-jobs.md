@@ -117,3 +117,10 @@ A flood of lines still makes a small job wait now and then: 1.6 s, once in 130 j
 `service-giants-processes` broke P5 in its first run, and was not repeated. After a power loss of all banks, one job waited 5.92 s for its verdict and another ran nothing for 5.33 s.
 The replicas took up to 1.4 s to read their folders, and 2.2 and 3.1 s passed between the start of a bank's roll call and the hand-over that follows it. Tasks began 0.6 s after the later hand-over.
 Its four cores also ran a build and three other clusters. Whether that explains it is not known. The six other `service` scenarios passed.
+
+## Details that the manual leaves out
+
+[The manual](../docs/scheduling.md) has what a user must do. These details hold too.
+
+- While such jobs come, each bank keeps 2% of its slots vacant for them: at least one, and more if they are many. The large job has those back when none has come for the time of eight of its tasks, or ten minutes. One owner's flood gets that owner's share, and leaves the vacant slots to the others.
+- No slot is kept on a bank that has only one, or on a worker while it has a task that needs several slots or reserved memory.

@@ -52,3 +52,9 @@ follower's folder is deleted, and when it has caught up, the leader and a worker
 By the clock, the longest turn was 321 ms on that machine. The files were in the kernel's cache throughout, and up to 1,193 MiB of them counted as resident. Reading from a cold disk was not measured.
 
 `search` and `scatter` never spill, and pay a few comparisons for each entry. They were not timed with and without this change.
+
+## The rules in full
+
+- **Cancelling a job does not read its tasks on disk.** Cancelling a small scope may read all of its job's files.
+- **What waits on workers cannot go to disk,** so they keep about a quarter of `--frontier-mb` between them, or two tasks for each slot if that is more.
+- **Nor can** children that are not yet accepted, open scopes, and a job's next task of each type.

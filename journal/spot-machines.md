@@ -67,3 +67,10 @@ It has the care that the commands in `status` had: a disk must have had no worke
 
 **A job is named only once it has asked for a lost table.** A table has no job: any task, scope, result, pin or other table may hold it, at any bank or worker, and tasks that wait on disk are not even in memory. To find the holders would take a cut of every job.
 That seems enough, since a job that only holds a lost table and never reads it ends well, and one that reads it is named 3 s later. `status` now says in one line which jobs wait, or that none does so far.
+
+## Sizing the lasting machines: an example
+
+| need | for 14 tables a second, of 255 MB each |
+|---|---|
+| Their links and disks together take 1.5 times the bytes that are put in a second. | 5.3 GB/s: five machines with 10 Gbit/s, whose disks write 1.1 GB/s |
+| Their disks together hold every live table once. | 4 TB for 16,000 |

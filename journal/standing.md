@@ -107,3 +107,13 @@ The simulator's `--weather` and its stories found the first four.
 
 Once late runs counted only against a known usual time, a worker that was proven slow got eight tasks of the next job's line in one trial of 14 s. Its bank needed most of that time to see 32 of the line's runs.
 Now they count after 8 runs. From then on a run that ends in time also speaks for its worker, so the two still count in the same places. A run that ends speaks against its worker only after 32, as before.
+
+## Details that the manual leaves out
+
+[The manual](../docs/failures.md) has what a user must do. These details hold too.
+
+- A task that has erred goes to another failure domain, or else to another host, or else to another worker. Long waits for a slot count only in part toward the span of its tries, and what a run has saved by checkpoints counts with 2 s at most.
+- Each shipped job counts as a task type of its own. Errors that are as likely everywhere, as those of a bad task or in an outage, keep no worker out.
+- Successes clear a sick worker, and so does a minute without an error.
+- It takes a slow run for each slot, and two more, to tell that a worker is slow. Runs of under 8 ms never count as slow.
+- A sticky task leaves its key's worker once it has erred three times, has excused an error, was stopped for its memory, or may have crashed a worker.

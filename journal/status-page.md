@@ -48,3 +48,8 @@ marks wrap freely, which left ragged rows that were hard to compare; they are no
 ## Known gaps
 
 The cluster's rate is added up job by job, so a job that begins, ends and is deleted between two samples is never counted.
+
+## What the monitor asks
+
+The monitor asks each bank every 2 s, and answers browsers and scrapers from that sample, so they cost the banks nothing.
+It does not ask where a job's credit is while a bank's state is very large. `allback explain` always asks.

@@ -1,6 +1,6 @@
 # Stubs: lending a table that is still being saved
 
-[One put](one-put.md) has since lifted the limit of 1 MiB, let returns carry stubs, and replaced the transfer in datagrams.
+[One put](one-put.md) has since lifted the limit of 1 MiB, let returns carry stubs, and replaced the transfer in datagrams. Stubs [are still worth keeping](nested-puts.md#stubs-beside-escrows) beside escrows.
 
 ## The problem, and how we knew
 

@@ -108,3 +108,13 @@ after which one machine's shortage was taken for that of all its size. Now each 
 While only provers run, the worker's own process does not count. It holds nothing of theirs, and a put of 200 MB would fill a new process just as it did the old.
 
 A restart always says goodbye now. Skipping that saved one trip to the bank, and cost a fence. If the kernel is quicker, the note still speaks.
+
+## Details that the manual leaves out
+
+[The manual](../docs/resources.md) has what a user must do. These details hold too.
+
+- By default that is what its machine or control group allows, less an eighth and the tables' `--memory-budget`, but at least half. The worker logs the figure as it starts.
+- A worker starts a task only if there is room for what that type has lately taken in that job, even if the runs that still grow double. Other jobs use the free slots.
+- A task whose run was stopped runs again with room kept for it, then alone, and then as the first task of a new process, for which its worker restarts.
+- A resumed job that once needed a larger worker also waits 10 minutes for one.
+- A prover is held by SIGSTOP, unless it has children, and is stopped by SIGKILL. A Rust task is held by the signal `SIGRTMAX-3`, and is stopped through `is_cancelled`. If it goes on growing, or keeps the worker over its limit for a quarter of a second, the worker restarts without waiting for its other runs.

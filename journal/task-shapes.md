@@ -48,3 +48,17 @@ whose first new worker is still starting. `submit --wait` says why after a secon
 
 Results and JSON have names, so order is harmless there. But serde skips unknown fields, and a renamed `Option` read as `None`. That
 is now an error. A prover's program can be replaced on disk under a running worker, which now notices the new greeting and stops.
+
+## Details that the manual leaves out
+
+[The manual](../docs/versions.md) has what a user must do. These details hold too.
+
+- A task's digest is of the module that calls `allback.task`, and of your modules that its `import` statements lead to. In an installed package, it is of that package.
+- Functions and classes in arguments go by name, so a task fails on a worker that has other code than the job's client for any of the user's modules. For a first task in JSON, the first worker stands for the client.
+- A worker starts no job once one of your libraries has changed on its disk, or a file that it has read and that is not in the task's digest: that may act on the task.
+- Once its tasks have started programs, or imported or opened your modules, a change to any of those files fails them.
+- A first task in JSON that has flushed stays with the version that did, since another could give the same names to other children.
+- Of two shapes of one name in a Rust worker, the status calls the earlier `goal (earlier)`.
+- A Rust type's shape is found by decoding it from made-up values. Recursive and generic types are fine, and so are fields that check their values. But a tuple element or a map key that refuses every made-up value hides what comes after it.
+- To find a `Serialize` and `Deserialize` that disagree, each value is compared with the type's shape as it is written. Where that proves nothing, as with an `alias` or a hand-written `Visitor`, the task is read back, and must then be the same but for the order in its lists, maps and texts.
+- A type with two forms, such as `IpAddr`, writes the form that it gives JSON.

@@ -13,7 +13,7 @@ Now all 16 cubes are refuted, and no file is left.
 
 The price is that processes no longer meet in `$TMPDIR`. The changelog has the step.
 
-- **The name** is `ab~` and seven letters, directly in the worker's folder. A socket's path has 107 bytes, of which Python's `multiprocessing` takes 32. A name like that of a program's copy would have taken 41 more, and this takes 11.
+- **The name** is `ab~` and seven letters, directly in the worker's folder. A socket's path has 107 bytes, of which Python's `multiprocessing` takes 32. A name like that of a program's copy would have taken 41 more, and this takes 11. If that is still too long, the folder is [reached by a link](bugs/socket-under-a-long-tmpdir.md).
 - **A killed worker** leaves folders whose locks are free, and any other removes those. The `sweeper` cannot: it was forked from threads, and must not allocate.
   On a network's file system a folder's lock may be known to one machine only, so nothing is swept there. A leak is better than deleting a live solver's files.
 - **`put`** opens its file before it answers, so the folder may go while the table is saved.

@@ -34,7 +34,7 @@ Where runs end seldom there are none ahead, and the lock is as good as always fr
 | one worker of 16 slots, `--spin` for 50 µs | 157, 116, 127 | 230, 160, 181 | 239, 186, 185 |
 | deep: 100 tasks to a level | 97, 82, 84 | | 87, 83, 87 |
 
-The second row, and the middle column, also started runs ahead while slots were free. That gave 329, 218 and 242 in the first row, and 88, 75 and 89 in the last. We chose never to leave a slot idle.
+The second row, and the middle column, also started runs ahead while slots were free. That gave 329, 218 and 242 in the first row, and 88, 75 and 89 in the last. We chose never to leave a slot idle, and later made an exception for [crowds](crowds.md).
 
 ## Wake-ups
 

@@ -46,3 +46,12 @@ the restart, so the worker kills its descendants first.
 
 `RLIMIT_AS` counts mapped tables and reserved addresses, and a prover that meets it looks as if it had crashed, so no other task could run instead. A control
 group needs rights that a worker seldom has. The worker wakes ten times a second anyway while it waits for a prover, and now reads `/proc` then.
+
+## Details that the manual leaves out
+
+[The manual](../docs/time-limits.md) has what a user must do. These details hold too.
+
+- Half a second after an abandoned run should have returned, `allback status` counts it, and its JSON has `stuck` for each worker.
+- A Python task gets as long as its process took to start, from 0.1 to 1 s.
+- A busy worker waits longer before it restarts, so a slot is free within about 2 s on an idle worker, and about a minute on any.
+- A worker does not wait for a warm process if it is short of memory, drains or is fenced, or if a job with processes of its own has been cancelled or has failed.

@@ -36,7 +36,7 @@ hash, as in rayon. Each child was a 112-byte `Call` with two small vectors, and 
 inline, through a length that had just been stored: 13 ns a task. The `Call` was then copied to the burst, its payload copied out
 again, and its parent's tally merged and cleared by way of a temporary, which stalled for another 6 ns.
 
-**What we changed.** A child that may stay is [packed](../crates/allback/src/worker/stack.rs): 20 bytes that give its kind, its depth
+**What we changed.** A child that may stay is [packed](../crates/allback/src/run_state/stack.rs): 20 bytes that give its kind, its depth
 and its place in one plain vector of payloads. It becomes a `Call` only if the books are to see it, which happens to few tiny tasks. A task is
 decoded from where it lies on the burst's stack. That takes one `unsafe`, since the thread reads it without the lock: a harvest only
 copies payloads, and nothing but the thread itself changes them. Every task is still encoded at `spawn`, and every burst is still

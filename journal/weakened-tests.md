@@ -57,3 +57,32 @@ None of these was promised at 6b514bc1. But 2defbdd0 withdrew its promise togeth
 
 `homes-stranded` failed at first, for two faults of the check that `loans-stranded` shared. Its trial did not record its references, so tables seemed to outlive them once the calm before the outage took over 30 s.
 And its `submit` waited out the outage, since that asks the home of every table which the task contains, so the bystanders ran only afterwards. The tasks now begin before the outage, and the bystanders must end during it.
+
+## Later changes, read by one who did not write them
+
+One was weaker than it had to be. **`--outages` 904, "ran after its job was done" (f9aa92f8).** The old check was wrong. A run began at 13.32 s, waited for its save and gave way.
+A second completed the task at 14.01 s, the job was done, and the first returned at 14.32 s. Nothing interrupts a run, so P1 held.
+
+The exception let an abandoned run return late if any other had completed its task. But the checker demands just that of every task at `done`, so the condition was always true.
+Suppose that a run completes and does not count, and the runtime then abandons the rerun and says `done`. Only the counts and the marks would have shown it.
+Now the other run must have begun later, and have completed before the verdict without being abandoned. The trace of 904 is the same, byte for byte.
+
+The others stand.
+
+| change | why the old test was wrong | the new one |
+|---|---|---|
+| f9aa92f8: `--escrows` 103, "had room while tasks waited" | It excepted tasks that need memory or a whole worker, but took the bank's count, which [includes them](../known/README.md#without-a-test). | It leaves out a wide requirement only if every such task is needier. One on disk counts as waiting. |
+| 25226fac, 99e8dcbf: `--turnover` 358 | It had a home keep what is inside an unfilled table, of which no home has been told. | The first commit alone let a table go that a live node held two levels up. The second holds nodes and pins to any depth. |
+| 05a51c70: a cancelled `put_with` | A table inside an unsaved one may be lost with its putter. | It needs a nested table that has become a stub, and a fence. Any fence will do, but no check of P1 or P3 rests on that. |
+| 7ca1adfa: `escrows-journeys` | A suspended or cancelled job keeps its results' tables, and the judge did not know. | Only those tables get more time: 30 s from when the job is deleted or replaced. |
+| 6fee6447: the planned panic in `batches` | A backtrace's symbols passed for a leaked table. | It unwinds from the same place, and the limit on memory is the same. |
+| 14401750: the relay | It ended before its first kill. | It is five times as deep, and demands a killed leader too. |
+| 062cc5c3: two resumes of a rechecked job | A copy with unchecked runs is now refused. | They pass `resume_trusting` and assert the same. The refusal has a test of its own. |
+| 22f9e4f2: a trusted liar | With three hosts, `done` was right if the liar was barred before it had counted. | It first shows that a lie has counted, and then demands the same failure. |
+| d06b126c: a prover's kept table | A small table is counted only after 250 ms. | It waits for exactly one, where it took any number. |
+| c8b7a682: Python's batches | They raced with the start of a process. | They wait for a marker, or for 2 s, and assert the same sizes. The bound on cost is the elapsed time, since 3 s let a doubled 0.8 s pass. |
+| 2ca8ea3b: a held thread | A hold now begins only once the thread computes. | The thread spins until its hold lapses, and may use under half of that time. |
+| 5d29184b: a table that cannot be saved | It stopped two disks milliseconds after the start. Until a worker hears of the fleet it may leave only 288 KiB unsaved, which the first table takes exactly, so the second put waited. The records fit that, but we did not reproduce it. | It first waits as its neighbour does, and asserts the same. That the news has come by then is likely, and not certain. |
+
+**One is looser than it need be.** The outside check's rule for `report` first took only counted runs to be unchecked, and failed: a run that opts out is so from that call on, since it may flush. The field's documentation had not said that, and now does.
+The rule now allows an excess of a task's opt-outs less two. But every opt-out before a second host's first is cancelled, so it could count from that one on.

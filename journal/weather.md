@@ -1,7 +1,7 @@
 # A fleet that is never healthy
 
 **The problem.** Every benchmark killed processes and nothing else, and allback did well on them. A trial with real solvers then lost its jobs to a machine without the solver, to a rolling update and to memory.
-[`weather`](../docs/workloads.md#weather-a-fleet-that-is-never-healthy) was written before the cures, so that each could be measured by itself.
+[`weather`](../bench/README.md#weather-a-fleet-that-is-never-healthy) was written before the cures, so that each could be measured by itself.
 
 ## Choices
 

@@ -52,3 +52,7 @@ Two cases end a job whose client lives: a client that is cut off for longer than
 ## What a first user met
 
 - `get` looked at its folder only after the verdict, so a typo could cost hours. It now looks first too.
+
+## What `get` needs
+
+`allback get` needs about 20 MB of memory, and 100 bytes for each table. `results.jsonl` appears last, so after an interruption run it again. It refuses a folder that has one of the three already.

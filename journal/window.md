@@ -21,7 +21,7 @@ more than it can pass on. Six rules saw to that, each added for one case, and se
 | Block only calls, and start tasks as ever. | In an outage every slot would fill with runs that wait, and be taken from them again. Not built. |
 | **The worker counts, and its bank says only whether bytes return.** | Chosen. The bank measures piles that it has anyway, so there is no count to lose. |
 
-[The worker's half](../crates/worker/src/windows.rs) sizes a window by what has lately returned, as TCP does. [The bank's half](../crates/bank/src/bank/windows.rs) has one rule for every pile,
+[The worker's half](../crates/worker/src/windows.rs) sizes a window by what has lately returned, as TCP does. [The bank's half](../crates/bank/src/bank/workers/windows.rs) has one rule for every pile,
 and one message where there were three. The numbers are [below](#the-numbers).
 
 Three things did not fit.
@@ -31,7 +31,7 @@ Three things did not fit.
 - **Saves of tables** take from no window. Their bytes pass no bank.
 
 **Duplicate goals** start no task where they arrive, and cannot be placed before their run has ended. To move a run's staged children to the job's home would help waits but not
-tags, and move credit. To fetch a payload only for a new goal would cost each a round trip. Instead [a copy of the payload goes ahead](../crates/bank/src/bank/early_payloads.rs), which holds no credit.
+tags, and move credit. To fetch a payload only for a new goal would cost each a round trip. Instead [a copy of the payload goes ahead](../crates/bank/src/bank/tasks/early_payloads.rs), which holds no credit.
 
 ## The model
 

@@ -169,6 +169,18 @@ pub enum Entry {
 
     /// A run of a service's job has begun, still runs, or is about to end.
     Works(Stint),
+    /// A run has begun on `host`, of a task that must keep away from another.
+    KeptAway {
+        host: String,
+        shuns: String,
+    },
+    /// A run of a hearing has begun on `host`, and is about to opt out of rechecking or not.
+    Testified {
+        job: u64,
+        index: u32,
+        host: String,
+        opts_out: bool,
+    },
     /// This worker was started with `--pool`.
     Pools {
         pools: Vec<String>,
@@ -335,6 +347,30 @@ pub enum Entry {
         all: Vec<Footprint>,
     },
     Billed(Bill),
+    /// What the status of such a job said of the slots, in a cluster that has so many.
+    Slots {
+        job: u64,
+        /// For how long its tasks have computed, or waited for a core.
+        computed: Time,
+        /// The sum of what all slots do now.
+        all: f64,
+        cluster: u32,
+    },
+    /// A trace of such a job, which was asked for from `since` to `until`, shows or counts so many runs.
+    Traced {
+        job: u64,
+        since: Time,
+        until: Time,
+        runs: u64,
+    },
+    Resumed(Resumption),
+    Reported(Dossier),
+    /// The task of each result that `get` wrote and the bytes that it leads to, and what the job's tasks had put.
+    Fetched {
+        got: Vec<(Option<u64>, Option<String>)>,
+        wanted: Vec<(Option<u64>, Option<String>)>,
+    },
+    Served(WarmJob),
     /// A job that had to fail between `earliest` and `due` has ended. Each fault gives it `grace` anew.
     Expired {
         job: u64,
@@ -680,17 +716,108 @@ pub struct Bill {
     pub verdict: Option<allback::Verdict>,
 }
 
+/// The result of a hearing's task. It has a host unless its run could be compared with another.
+#[derive(Serialize, Deserialize, Clone, Debug, PartialEq)]
+pub struct Word {
+    pub index: u32,
+    pub host: Option<String>,
+    pub is_true: bool,
+}
+
+/// A hearing has been resumed, at first without `--trust-unchecked`.
+#[derive(Serialize, Deserialize, Clone, Debug)]
+pub struct Resumption {
+    pub job: u64,
+    /// Whether its copy has unchecked runs, if that is known, and some hosts that have had those.
+    pub is_unchecked: Option<bool>,
+    pub hosts: Vec<String>,
+    pub refusal: Option<String>,
+    /// Its `slot_seconds` before the copy, and after the resume.
+    pub costs: (f64, f64),
+    /// The hosts that were barred before its copy was made.
+    pub barred: Vec<String>,
+}
+
+/// The end of a hearing. From `reported_digests` on, this is what its report said.
+#[derive(Serialize, Deserialize, Clone, Debug, PartialEq)]
+pub struct Dossier {
+    pub job: u64,
+    pub size: u32,
+    pub recheck: f64,
+    pub verdict: allback::Verdict,
+    pub words: Vec<Word>,
+    /// Those of its arguments and its results, by the commands in `docs/evidence.md`.
+    pub digests: [String; 2],
+    pub reported_digests: [String; 2],
+    pub runs: u64,
+    pub hosts: BTreeMap<String, u64>,
+    /// How many runs were unchecked, and how many confirmed.
+    pub unchecked: Option<(u64, u64)>,
+    pub barred: Vec<String>,
+}
+
+/// The end of a job that may share its processes, as `warm.py` prints it.
+#[derive(Serialize, Deserialize, Clone, Debug)]
+pub struct WarmJob {
+    pub job: String,
+    pub owner: String,
+    /// What its program was when it was submitted.
+    pub edition: String,
+    pub size: u32,
+    /// Whether some of its tasks hang, crash, err, or write in the program's folder.
+    pub misbehaves: bool,
+    pub is_beside_a_write: bool,
+    pub verdict: String,
+    pub reason: Option<String>,
+    pub replies: Vec<Reply>,
+}
+
+/// What a task of such a job has found.
+#[derive(Serialize, Deserialize, Clone, Debug)]
+pub struct Reply {
+    pub job: String,
+    pub index: u32,
+    pub process: String,
+    pub edition: String,
+}
+
 /// A bank's event.
 #[derive(Serialize, Deserialize, Clone, Debug, PartialEq)]
 pub enum Event {
-    Joined { worker: String, host: String, pid: u32 },
-    Left { worker: String },
-    Fenced { worker: String, reason: String },
-    Reclaimed { worker: String },
-    TableFreed { table: String },
-    Verdict { name: String, verdict: allback::Verdict },
-    CleanupFailed { error: String },
-    Removal { bank: u16, stage: allback::status::Removal },
+    Joined {
+        worker: String,
+        host: String,
+        pid: u32,
+    },
+    Left {
+        worker: String,
+    },
+    Fenced {
+        worker: String,
+        reason: String,
+    },
+    Reclaimed {
+        worker: String,
+    },
+    TableFreed {
+        table: String,
+    },
+    Verdict {
+        name: String,
+        verdict: allback::Verdict,
+    },
+    CleanupFailed {
+        error: String,
+    },
+    /// A host was barred from a job.
+    Outvoted {
+        name: String,
+        host: String,
+    },
+    Removal {
+        bank: u16,
+        stage: allback::status::Removal,
+    },
 }
 
 /// A bank's status.
@@ -758,9 +885,14 @@ pub fn start(options: &Options) -> Result<()> {
     let file = File::options().append(true).create_new(true).open(&path);
     let file = file.with_context(|| format!("cannot create {}", path.display()))?;
     RECORDER.get_or_init(|| Recorder { file, boot, node: options.node.clone() });
-    let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
-    write(Entry::Started { node: options.node.clone(), host, pid: std::process::id() });
+    write(Entry::Started { node: options.node.clone(), host: host(), pid: std::process::id() });
     Ok(())
+}
+
+/// What a worker in this process calls its host.
+pub fn host() -> String {
+    let name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
+    std::env::var("ALLBACK_HOST_LABEL").unwrap_or_else(|_| name())
 }
 
 /// Appends a line. A process that cannot do so must not carry on unobserved.

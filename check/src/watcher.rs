@@ -67,6 +67,7 @@ impl From<EventKind> for Event {
             EventKind::Reclaimed { worker, .. } => Event::Reclaimed { worker: worker.to_string() },
             EventKind::TableFreed { table } => Event::TableFreed { table: table.to_string() },
             EventKind::CleanupFailed { error } => Event::CleanupFailed { error },
+            EventKind::Outvoted { name, host, .. } => Event::Outvoted { name, host },
             EventKind::Removal { bank, stage } => Event::Removal { bank: bank.0, stage },
             EventKind::Verdict { name, verdict, .. } => Event::Verdict { name, verdict },
         }

@@ -10,8 +10,7 @@ from pathlib import Path
 
 import redis
 from celery import Celery
-
-from rivals import CORES, children, measure
+from forms import CORES, children, measure
 
 SOCKET = os.path.join(tempfile.gettempdir(), "redis.sock")
 # One Celery worker feeds its pool through a single process, which would be the limit. So each core

@@ -4,8 +4,7 @@ import uuid
 
 import dask
 from distributed import Client, Queue, fire_and_forget, get_client
-
-from rivals import CORES, children, measure
+from forms import CORES, children, measure
 
 
 def step(done):

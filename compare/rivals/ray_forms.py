@@ -1,10 +1,7 @@
 """Ray. No task blocks in `ray.get`, which would take a new worker process for each waiting parent."""
 
-import os
-
 import ray
-
-from rivals import CORES, children, measure
+from forms import CORES, children, measure
 
 # The dashboard's record of each task costs Ray time, and nobody reads it here.
 task = ray.remote(enable_task_events=False)
@@ -63,8 +60,7 @@ def count(root):
     return tasks
 
 
-if __name__ == "__main__":
-    os.environ["RAY_USAGE_STATS_ENABLED"] = "0"
+def start() -> None:
     ray.init(
         address="local",
         num_cpus=CORES,
@@ -73,5 +69,9 @@ if __name__ == "__main__":
         object_store_memory=1 << 30,
         _node_ip_address="127.0.0.1",
     )
+
+
+if __name__ == "__main__":
+    start()
     measure(driven_tree, nested_tree, driven_chain, nested_chain)
     ray.shutdown()

@@ -35,7 +35,7 @@ On a fast link, 4,000 tasks of 50 KB took 2.7 and 3.0 s, against 2.3 and 4.0 s w
 
 **Cause.** For a bank that was out of reach the limit was 8 MiB, and 4 MiB of that were sealed into the window, where no other job could overtake them.
 
-**Fix.** The window too is what the channel has [lately carried](../../crates/bank/src/bank/pace.rs), from 256 KiB to 4 MiB, so another job waits for about a second of it. Where a batch of credit takes over 0.5 s
+**Fix.** The window too is what the channel has [lately carried](../../crates/bank/src/bank/exchange/pace.rs), from 256 KiB to 4 MiB, so another job waits for about a second of it. Where a batch of credit takes over 0.5 s
 there and back, "lately" is as much longer, so slow disks do not pass for a slow link. The limit in an outage is 1 MiB. As before, work other than results counts for the throttle only beyond 4 MiB.
 
 **Tests.** `results_pile_up_in_an_outage_only_…` and `a_small_job_does_not_wait_for_a_window_…` in `sim/tests/channels.rs`, and the one in `pace.rs`.

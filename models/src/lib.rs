@@ -1,4 +1,4 @@
-//! Models of allback's protocols, checked exhaustively at small size by `cargo test`.
+//! Models of allback's protocols, checked exhaustively at small size by `cargo test -p allback-models`.
 //!
 //! Each comes with deliberately broken variants, which show that the check can fail.
 
@@ -8,6 +8,7 @@ pub mod first_start;
 pub mod loans;
 pub mod moved_seats;
 pub mod needs;
+pub mod nested_tables;
 pub mod once;
 pub mod restart;
 pub mod shared;

@@ -18,7 +18,7 @@ effect exactly once all the same. What it does to `cx.kept` or to the outside wo
 
 # The compiled part imports this for the first result. By then a module of the user's may hide one that it needs.
 from . import _results  # noqa: F401
-from ._client import Best, Client, Job, JobStatus, Lemma, Nested, Outcome
+from ._client import Best, Client, Job, JobStatus, Lemma, Nested, Outcome, SlotTime
 from ._context import Context
 from ._foreign import json_task, prover_task
 from ._local import LocalCluster
@@ -62,6 +62,7 @@ __all__ = [
     "PendingTable",
     "Program",
     "Refused",
+    "SlotTime",
     "TableRef",
     "TableWriter",
     "TablesFull",

@@ -91,7 +91,7 @@ class Client(Tables):
         self._choose(ship, data)
 
     def with_job_options(self, **options: Unpack[JobOptions]) -> Self:
-        """The same connection, whose jobs get this `owner`, `weight` and `deadline`.
+        """The same connection, whose jobs get this `owner`, `weight`, `deadline` and `recheck`.
 
         `run` and `submit` take those keywords too, unless their task would: by name or in `**kwargs`.
         """
@@ -162,7 +162,7 @@ class Client(Tables):
         while True:
             fences, takings = self._native.fences(), self._native.takings()
             try:
-                results = list(job.results())
+                results = self._native.all_results(job._job, status.result_count)
                 best = {name: offer for name in status.bounds if (offer := job.best(name))}
             except NotFound:
                 if outcome is None:
@@ -171,7 +171,7 @@ class Client(Tables):
                 return outcome
             outcome = Outcome(results, status.counters, status.tasks, best, status.slot_seconds)
             if takings == self._native.takings():
-                job.delete()
+                self._native.delete_ended(job._job)
                 return outcome
             # A fence voids the references that have been read, and only the job still has their tables.
             with suppress(Fenced):
@@ -196,6 +196,10 @@ class Client(Tables):
     ) -> Job: ...
     @overload
     def submit(
+        self, name: str, task: Task[...], /, *args: Any, recheck: float, **kwargs: Any
+    ) -> Job: ...
+    @overload
+    def submit(
         self, name: str, task: Task[...], /, *args: Any, deadline: Deadline, **kwargs: Any
     ) -> Job: ...
     def submit(self, name: str, task: Task[...], /, *args: Any, **kwargs: Any) -> Job:
@@ -211,7 +215,7 @@ class Client(Tables):
         """
         client = self._taking_options(task, args, kwargs)
         submit = partial(client._submit, name, parks=_take_on_failure(task, kwargs))
-        return self._start(submit, task, args, kwargs)
+        return client._start(submit, task, args, kwargs)
 
     @overload
     async def submit_async(
@@ -231,6 +235,10 @@ class Client(Tables):
     ) -> Job: ...
     @overload
     async def submit_async(
+        self, name: str, task: Task[...], /, *args: Any, recheck: float, **kwargs: Any
+    ) -> Job: ...
+    @overload
+    async def submit_async(
         self, name: str, task: Task[...], /, *args: Any, deadline: Deadline, **kwargs: Any
     ) -> Job: ...
     async def submit_async(self, name: str, task: Task[...], /, *args: Any, **kwargs: Any) -> Job:
@@ -241,8 +249,8 @@ class Client(Tables):
         from . import _asyncio
 
         parks, number = _take_on_failure(task, kwargs), int.from_bytes(os.urandom(8))
-        native = self._taking_options(task, args, kwargs)._native
-        gather = partial(self._call, task, args, kwargs, may_repeat=True)
+        client = self._taking_options(task, args, kwargs)
+        native, gather = client._native, partial(client._call, task, args, kwargs, may_repeat=True)
         while True:
             first = await _asyncio.on_a_thread(gather)
             prepare = partial(_native.Pending.submit, native, name, first, parks, number)
@@ -263,7 +271,7 @@ class Client(Tables):
         submit = partial(
             client._submit, name, keeps_lemmas=True, parks=_take_on_failure(task, kwargs)
         )
-        return self._start(submit, task, args, kwargs)
+        return client._start(submit, task, args, kwargs)
 
     def submit_json(
         self,
@@ -306,14 +314,19 @@ class Client(Tables):
         *,
         name: str | None = None,
         program: Task[...] | None = None,
+        trust_unchecked: bool = False,
         **options: Unpack[JobOptions],
     ) -> Job:
         """Goes on with a job that any cluster has suspended or backed up, perhaps under a new `name`.
 
         A damaged or partial copy is refused. Repeating it is harmless, and gives the same job.
         `program` is as in `Job.retry`. The job keeps the settings that are not named.
+
+        A rechecked job's copy is refused if runs count in it unchecked. `trust_unchecked` says that
+        none of their hosts has been caught or disputed since.
         """
-        resume = partial(self.with_job_options(**options)._native.resume, os.fspath(place), name)
+        native = self.with_job_options(**options)._native
+        resume = partial(native.resume, os.fspath(place), name, trust_unchecked)
         return Job(self, *self._with_program(program, resume))
 
     def read_nested(self, table: TableRef) -> list[Nested]:
@@ -568,9 +581,17 @@ class Job:
         """What its tasks have printed lately, and their errors, each with its type and worker."""
         return [*map(_native.indented, self._client.logs(self._job))]
 
+    def report(self) -> dict[str, Any]:
+        """What it has run, on which hosts, and what has come of it, as `allback report --json` prints it."""
+        return cast("dict[str, Any]", json.loads(self._client.report(self._job)))
+
     def explain(self) -> str:
-        """Why it has no verdict yet: who holds its credit. This is for people, not for polling."""
+        """What limits it, and then who holds its credit. This is for people, not for polling."""
         return _native.printable(self._client.explain(self._job))
+
+    def trace(self, seconds: float = 10) -> str:
+        """Records its runs and waits on some workers, in Chrome's trace format, as for Perfetto."""
+        return self._client.trace(self._job, seconds)
 
     def retry(self, program: Task[...] | None = None) -> None:
         """Has its parked tasks run again, with all of their tries.
@@ -726,6 +747,25 @@ def _stall(status: JobStatus) -> JobStalled:
 
 
 @dataclass(frozen=True)
+class SlotTime:
+    """Where the slots' time goes while a job runs. It is sampled, and lags by about three seconds."""
+
+    now: dict[str, float]
+    """How many slots were `computing`, `waiting_for_cores`, `waiting_for_tables`, `saving`,
+    `waiting_for_banks`, in `other_jobs` or `idle`, on average over the last ten seconds."""
+    seconds: dict[str, float]
+    """The same in slot-seconds, over all of `measured_seconds`."""
+    measured_seconds: float
+    ready_tasks: int
+    """The tasks that could start if they had a slot."""
+    table: str | None
+    """The table that its tasks have lately waited for most, and `table_slots` with it."""
+    table_slots: float
+    other_job: str | None
+    """The id of the other job that has the most slots."""
+
+
+@dataclass(frozen=True)
 class JobStatus:
     """A job as its bank sees it. A counter that nothing has added to reads as 0."""
 
@@ -760,6 +800,15 @@ class JobStatus:
     deadline: datetime | None = None
     rewinds: int = 0
     """How often it has gone back to a backup."""
+    slots: SlotTime | None = None
+    """Where the slots' time goes, once it has run for a few seconds."""
+    recheck: float = 0.0
+    confirmed: int = 0
+    """If it is rechecked: the runs that have counted because another host had had the same effects."""
+    unchecked: int = 0
+    """Those that have counted without that."""
+    barred: list[str] = field(default_factory=list)
+    """The hosts that two others have outvoted."""
 
     @staticmethod
     def _of(status: dict[str, Any]) -> JobStatus:
@@ -778,6 +827,7 @@ class JobStatus:
             status["parked"]["reasons"],
         )
         settings, deadline = status["settings"], status["settings"]["deadline_unix_ms"]
+        rechecked = Counter(status["rechecked"])
         return JobStatus(
             status["name"],
             verdict,
@@ -790,6 +840,11 @@ class JobStatus:
             slot_seconds=status["slot_seconds"],
             unfinished=status["unfinished"],
             rewinds=status["rewinds"],
+            slots=status["slots"] and SlotTime(**status["slots"]),
+            recheck=settings["recheck"],
+            confirmed=rechecked["confirmed"],
+            unchecked=rechecked["unchecked"],
+            barred=settings["barred"],
             owner=settings["owner"],
             weight=settings["weight"],
             deadline=None if deadline is None else datetime.fromtimestamp(deadline / 1000, UTC),

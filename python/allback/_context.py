@@ -51,7 +51,15 @@ class Context(Tables):
     it raises or its worker fails, they are dropped and the task runs again.
     """
 
-    __slots__ = ("_has_had_scopes", "_misuse", "_name", "_native", "_proof", "_scopes", "_thread")
+    __slots__ = (
+        "_has_had_scopes",
+        "_misuse",
+        "_name",
+        "_native",
+        "_proof",
+        "_scopes",
+        "_thread",
+    )
 
     def __init__(self, native: _native.Context, name: str, proof: bytes) -> None:
         self._name, self._proof = name, proof
@@ -136,6 +144,16 @@ class Context(Tables):
         heir = self._call(rest, args, kwargs)
         self._ensure_sound()
         self._native.checkpoint(heir)
+
+    def skip_recheck(self) -> None:
+        """Opts this run out of its job's `recheck`, if that has any: it counts on the word of its host.
+
+        Call it first in a task whose effects depend on chance or on the time. In a rechecked job, only
+        such a task may flush, take checkpoints, offer or read bounds, or put objects.
+
+        A drawn task needs two hosts to make this call. On the first the run is cancelled here.
+        """
+        self._native.skip_recheck()
 
     def is_draining(self) -> bool:
         """Whether this run should take a `checkpoint` now, because its worker is leaving."""
@@ -250,7 +268,7 @@ class Context(Tables):
 
     @property
     def kept(self) -> dict[Any, Any]:
-        """What this process's tasks keep between them.
+        """What this process's tasks keep between them. With a `Program`, they may be of different jobs.
 
         It is a cache, and no part of what counts exactly once. It is lost when a run fails. But one that is
         cancelled leaves its changes here, so never skip work because it is marked here as seen.

@@ -108,3 +108,8 @@ def is_absent(path: str | Path) -> bool:
 
 def is_inside(path: str) -> bool:
     return bool(_copy) and os.path.abspath(path).startswith(f"{_copy}/")
+
+
+def has_stayed_behind(path: str) -> bool:
+    """Whether that is in this job's copy only by name, so that to read it would be a use."""
+    return is_inside(path) and not has(_copy, Path(os.path.relpath(path, _copy)))

@@ -1,4 +1,4 @@
-"""A job's owner, weight, deadline and backups, as keywords."""
+"""A job's owner, weight, deadline, rechecking and backups, as keywords."""
 
 from __future__ import annotations
 
@@ -31,6 +31,8 @@ class JobOptions(JobUpdate, total=False):
 
     owner: str | None
     """Whose it is. That is by default ALLBACK_OWNER, or else the name of the client's credential."""
+    recheck: float | None
+    """The part of its tasks, from 0 to 1, that counts only once another host has had the same effects."""
 
 
 def native(options: JobOptions) -> _native.JobOptions:
@@ -41,6 +43,8 @@ def native(options: JobOptions) -> _native.JobOptions:
         result = result.owner(owner)
     if (weight := options.get("weight")) is not None:
         result = result.weight(weight)
+    if (recheck := options.get("recheck")) is not None:
+        result = result.recheck(recheck)
     if "deadline" not in options:
         return result
     deadline = options["deadline"]

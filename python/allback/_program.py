@@ -30,8 +30,9 @@ _is_set_up = False
 class Program:
     """A Python file with tasks, and the arguments of its `@allback.setup` function.
 
-    Each of a job's processes runs the file, in a copy of its folder, and then that function. None of your
+    Each process runs the file, in a copy of its folder, and then that function. None of your
     variables or settings travel. `program.solve` stands for the task `solve`, and each `submit` reads the files anew.
+    One owner's jobs share the processes, and so `cx.kept`, for as long as the files and arguments are the same.
     """
 
     def __init__(self, file: StrPath, /, *args: object, **kwargs: object) -> None:

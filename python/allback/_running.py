@@ -13,6 +13,7 @@ from collections.abc import Callable, Sequence
 from typing import Any, NoReturn
 
 from . import (
+    _batches,
     _context,
     _earlier,
     _hindrances,
@@ -37,6 +38,8 @@ TRACEBACK_BYTES = 3200
 ARGUMENTS_CHARACTERS = 300
 # The worker has a pickle begin so if the job's earlier program, which may have had other hashes, has made it.
 OTHER_HASHES = b"\x80\x02\x80"
+# As a number, since `in` raises and catches an error before it looks for bytes.
+NAMES_A_GLOBAL = pickle.STACK_GLOBAL[0]
 
 _brief = reprlib.Repr()
 _brief.maxstring = _brief.maxother = 100
@@ -80,21 +83,25 @@ def run(
             proof, script = (
                 (b"", None) if _modules.is_shipped else _unshipped.check(name, arguments)
             )
-            if _job.may_be_escaped and is_pickle and b"\x1b" in arguments:
+            if _job.may_be_escaped and is_pickle and 0x1B in arguments:
                 arguments = _earlier.unescaped(arguments)
             task = arguments[-1:] == b"." and TASKS.get(name) or named(name, arguments)
             if not is_pickle:
                 args, kwargs = from_json(arguments)
             elif len(arguments) == _paths.size_to_respell or (
-                _paths.MARK in arguments and _paths.names_another_copy(arguments)
+                arguments.find(_paths.MARK) >= 0 and _paths.names_another_copy(arguments)
             ):
                 args, kwargs = _read(arguments, tables, script, _paths.respell)
-            elif tables or pickle.STACK_GLOBAL in arguments:
+            elif tables or NAMES_A_GLOBAL in arguments:
                 args, kwargs = _read(arguments, tables, script, None)
             else:
                 args, kwargs = pickle.loads(arguments)[:2]
             cx = Context(native, name, proof)
-            result = task.function(cx, *args, **kwargs)
+            if task._batch:
+                _batches.join(task, cx, args, kwargs, shorten)
+                result = None
+            else:
+                result = task.function(cx, *args, **kwargs)
             if process is not _context.process:
                 end_child(SystemExit())
             if cx._has_had_scopes:

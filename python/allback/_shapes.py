@@ -12,10 +12,13 @@ from typing import Any
 PLAIN = (type(None), bool, int, float, str, bytes)
 
 
-def of(function: Callable[..., object]) -> str:
+def of(function: Callable[..., object], is_batched: bool = False) -> str:
+    """The first parameter is a context, or else a batch, whose annotation may tell of the arguments."""
     hints, seen = _hints(function), set[type]()
     parts = []
-    for parameter in list(inspect.signature(function).parameters.values())[1:]:
+    for parameter in list(inspect.signature(function).parameters.values())[
+        0 if is_batched else 1 :
+    ]:
         part = str(parameter.replace(annotation=parameter.empty, default=parameter.empty))
         if parameter.kind is parameter.KEYWORD_ONLY:
             part = f"*, {part}"
@@ -24,7 +27,7 @@ def of(function: Callable[..., object]) -> str:
         if parameter.default is not parameter.empty:
             part += f" = {_value(parameter.default)}"
         parts.append(part)
-    return f"({', '.join(parts)})"
+    return f"{'batch' if is_batched else ''}({', '.join(parts)})"
 
 
 def _hints(owner: Any) -> dict[str, Any]:

@@ -15,7 +15,7 @@ from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from . import _code, _modules, _poison
+from . import _code, _copy, _modules, _poison
 
 # A smaller number is a hash only if `__hash__` hands it out.
 WIDE = 1 << 16
@@ -212,9 +212,9 @@ def _codes_of(module: object, variables: int) -> list[CodeType]:
     classes = (it for it in values if issubclass(type(it), type) and it.__module__ == name)
     codes = [it for holder in (module, *classes) for it in _codes_in(holder)]
     file = str(_modules.variables(module).get("__file__"))
-    # Its top, with any main block.
+    # Its top, with any main block. `__main__` may be an installed command, such as `pytest`.
     with suppress(OSError):
-        if name in _own_modules(len(sys.modules)):
+        if name in _own_modules(len(sys.modules)) and not _copy.has_stayed_behind(file):
             codes += _code.of(_modules.texts.get(file) or Path(file).read_bytes())
     return codes
 

@@ -2,14 +2,13 @@
 
 from __future__ import annotations
 
-import copy
 import functools
 import hashlib
 import importlib
 import inspect
 import sys
 import traceback
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from types import CodeType, EllipsisType, FrameType, FunctionType
 from typing import (
@@ -32,18 +31,24 @@ if TYPE_CHECKING:
 
 P = ParamSpec("P")
 
-# A task's priority, key, slots and pool, and whether it is sticky.
-Options = tuple[float, int | None, int, str | None, bool]
+# A task's priority, key, slots and pool, and then True if it is sticky, or AWAY. Stored jobs have these five.
+Options = tuple[float, int | None, int, str | None, int]
+AWAY = 2
 NO_OPTIONS: Options = 0, None, 1, None, False
 # A task's name and shape, its arguments, the tables in them, and its options.
 Call = tuple[tuple[str, str], bytes, Sequence[TableRef], Options]
 # A call. The continuation of a scope has the members of that, and a goal its role, if any, and key.
 Child = tuple[Call, "list[Child] | None", tuple[str | None, bytes] | None]
 GoalKey = bytes | str | int | tuple["GoalKey", ...]
+# It gets the context and the arguments of each task, and gives their results unless all are cancelled.
+BatchFunction = Callable[[list[tuple["Context", Any]]], Iterable[object] | None]
 Role = Literal["plain", "alternative", "premise"]
 
 # Begins a key that is neither a string nor bytes. No string begins with its first byte.
 WRITTEN_OUT = b"\xffallback.python:"
+
+# As `Batch::MAX_SIZE` and `Batch::MAX_WAIT` in Rust.
+MAX_BATCH, MAX_WAIT = 1024, 10
 
 # Every task that this process has defined.
 TASKS: dict[str, Task[...]] = {}
@@ -61,9 +66,21 @@ def task(function: Callable[Concatenate[Context, P], object], /) -> Task[P]: ...
 def task(
     *, name: str | None = None, version: int | str = 0
 ) -> Callable[[Callable[Concatenate[Context, P], object]], Task[P]]: ...
+@overload
+def task(
+    *, name: str | None = None, version: int | str = 0, batch: int, wait: float | None = None
+) -> Callable[[BatchFunction], Task[...]]: ...
 
 
-def task(function: Any = None, /, *, name: str | None = None, version: int | str = 0) -> Any:
+def task(
+    function: Any = None,
+    /,
+    *,
+    name: str | None = None,
+    version: int | str = 0,
+    batch: int | None = None,
+    wait: float | None = None,
+) -> Any:
     """Makes a task of a function at the top of a module. Its first parameter is a `Context`.
 
     The cluster knows it by `name`, which defaults to the function's. What it returns, unless that
@@ -72,15 +89,31 @@ def task(function: Any = None, /, *, name: str | None = None, version: int | str
     With `ship=False` it runs only on workers where it has the same signature and version. Unless you
     give one, the version is a digest of its file and of your modules that that imports. With a
     `version` of your own, such jobs outlast edits that leave it the same.
+
+    With `batch`, it gets up to that many tasks at once, in one slot, as a list of `(cx, args)`. The first waits
+    for others for `wait` seconds, by default 0.005. It returns a list with a result or None for each task, where an
+    exception fails only that one. If it raises or crashes, its tasks run again without blame, each alone.
     """
+    if batch is None and wait is not None:
+        raise TypeError("only a task with a `batch` has a `wait`")
+    if batch is not None and not (type(batch) is int and 1 <= batch <= MAX_BATCH):
+        raise ValueError(f"batch must be a whole number from 1 to {MAX_BATCH}, not {batch!r}")
+    if wait is not None and not 0 <= wait <= MAX_WAIT:
+        raise ValueError(f"wait must be from 0 to {MAX_WAIT} seconds, not {wait!r}")
     if function is None:
-        return functools.partial(task, name=name, version=version)
+        return functools.partial(task, name=name, version=version, batch=batch, wait=wait)
     if "<locals>" in function.__qualname__:
         raise TypeError(f"workers could not import {function.__qualname__}: move it to the top")
     deferred = inspect.iscoroutinefunction, inspect.isgeneratorfunction, inspect.isasyncgenfunction
     if any(test(function) for test in deferred):
         raise TypeError(f"{function.__name__} must be a plain function, without async or yield")
     new: Task[...] = Task(function, name or function.__name__, version)
+    if batch:
+        try:
+            inspect.signature(function).bind([])
+        except TypeError:
+            raise TypeError(f"{new.name} must have one parameter: a list of `(cx, args)`") from None
+        new._batch = batch, 0.005 if wait is None else float(wait)
     top = _top_level()
     new._load, new._module = top.f_code if top else None, _maker(function, top)
     old = TASKS.get(new.name)
@@ -125,13 +158,15 @@ class Task(Generic[P]):
     """A function that workers can run. Calling it runs it here and now, as part of the caller."""
 
     _load: CodeType | None = None
+    # The size of its batches, and their wait.
+    _batch: tuple[int, float] | None = None
 
     def __init__(
         self, function: Callable[Concatenate[Context, P], object], name: str, version: int | str = 0
     ) -> None:
         functools.update_wrapper(self, function)
         # A function that wraps another task has that one's attributes, and so what that has worked out.
-        for cached in "_type", "_origin":
+        for cached in "_type", "_origin", "_batch":
             vars(self).pop(cached, None)
         self.function = function
         self.name = name
@@ -148,6 +183,7 @@ class Task(Generic[P]):
         sticky: bool | None = None,
         slots: int | None = None,
         pool: str | EllipsisType | None = ...,
+        away: Literal["host"] | EllipsisType | None = ...,
     ) -> Task[P]:
         """The same task, to be spawned with these options. Those that you leave out stay as they are.
 
@@ -155,24 +191,31 @@ class Task(Generic[P]):
         keys go to the same worker, unless that one is gone or swamped. Those that are `sticky`
         wait for it however busy it is, and so find what earlier ones have left in `cx.kept`. A task
         that keeps several cores busy should take as many `slots`. With a `pool`, it runs only on
-        workers that were started with that `--pool`.
+        workers that were started with that `--pool`. With `away="host"`, a child never runs on the
+        host of the run that spawns it, and waits while there is no other.
         """
         old = self._options
         number = old[1] if key is ... else None if key is None else _number(key)
         if sticky and number is None:
             raise ValueError("a task that is sticky needs a key")
+        if away not in (..., None, "host"):
+            raise ValueError(f'away must be "host" or None, not {away!r}')
+        is_away = old[4] == AWAY if away is ... else away is not None
+        if is_away and number is not None:
+            raise ValueError("a task that is sent to another host can have no key")
+        is_sticky = number is not None and (old[4] is True if sticky is None else bool(sticky))
         return self._with(
             (
                 old[0] if priority is None else priority,
                 number,
                 old[2] if slots is None else slots,
                 old[3] if pool is ... else pool,
-                number is not None and (old[4] if sticky is None else bool(sticky)),
+                AWAY if is_away else is_sticky,
             )
         )
 
     def _with(self, options: Options) -> Task[P]:
-        other = copy.copy(self)
+        other = self.__copy__()
         other._options = options
         return other
 
@@ -216,7 +259,36 @@ class Task(Generic[P]):
 
     def __call__(self, cx: Context, /, *args: P.args, **kwargs: P.kwargs) -> object:
         CALLED.add(getattr(self.function, "__name__", ""))
-        return self.function(cx, *args, **kwargs)
+        if not self._batch:
+            return self.function(cx, *args, **kwargs)
+        self._refuse_keywords(kwargs)
+        if isinstance(result := self._call_batch([(cx, args)])[0], BaseException):
+            raise result
+        return result
+
+    def _refuse_keywords(self, kwargs: Mapping[str, object]) -> None:
+        if kwargs:
+            raise TypeError(f"{self.name} runs in batches, so it takes no keyword arguments")
+
+    def _call_batch(self, members: list[tuple[Context, Any]]) -> list[object]:
+        """Gives a result for each."""
+        function: Any = self.function
+        given = members.copy()
+        returned = function(given)
+        # A bare `return` may be meant for one task, and leave the others' work undone. So it finishes none.
+        if returned is None and all(cx.is_cancelled() for cx, _ in members):
+            return [None] * len(members)
+        if isinstance(returned, str | bytes | Mapping | set | frozenset) or not isinstance(
+            returned, Iterable
+        ):
+            raise TypeError(
+                f"{self.name} must return a list with a result or None for each task, not {type(returned)}"
+            )
+        if len(results := [*returned]) != len(members):
+            raise ValueError(f"{self.name} gave {len(results)} results for {len(members)} tasks")
+        if [id(it[0]) for it in given] != [id(it[0]) for it in members]:
+            raise ValueError(f"{self.name} has changed its batch, so use `cx.emit` for the results")
+        return results
 
     def __copy__(self) -> Task[P]:
         other = object.__new__(type(self))
@@ -267,14 +339,14 @@ class Task(Generic[P]):
             first = TASKS.get(self.name, self)
             return self._shipped_type() if first is self else first._type
         own = self.version or version(self._module)
-        return self.name, f"version {own} of {_shapes.of(self.function)}"
+        return self.name, f"version {own} of {_shapes.of(self.function, bool(self._batch))}"
 
     def _shipped_type(self) -> tuple[str, str]:
         """Its shape says only whether the job's next program may read it, so it is no digest of code."""
         shape = ""
         # A compiled function may have no signature.
         with suppress(TypeError, ValueError):
-            shape = _shapes.of(self.function)
+            shape = _shapes.of(self.function, bool(self._batch))
         return self.name, f"{_number(f'{self.version} {shape}'):x}"
 
 
@@ -313,10 +385,10 @@ def _find(
     slots: int = 1,
     origin: bytes = b"",
     pool: str | None = None,
-    sticky: bool = False,
+    tie: int = False,
 ) -> Task[...]:
     """The pickles of stored jobs call this, so a new parameter goes last."""
-    return named(name, origin)._with((priority, key, slots, pool, sticky))
+    return named(name, origin)._with((priority, key, slots, pool, tie))
 
 
 def _open_result(value: object, needs: object) -> object:

@@ -207,11 +207,13 @@ impl Client {
         py: Python,
         place: OsString,
         name: Option<String>,
+        trust_unchecked: bool,
         program: Option<TableRef>,
     ) -> PyResult<(Job, String)> {
         self.call(py, move |client| {
             let program = program.map(|it| it.own().cloned()).transpose()?;
-            let job = client.resume_with(place, ResumeOptions { name, program })?;
+            let options = ResumeOptions { name, program };
+            let job = client.resume_as(place.into(), options, None, trust_unchecked)?;
             Ok((Job(job.id()), job.name().into()))
         })
     }
@@ -252,8 +254,8 @@ impl Client {
         self.call(py, move |client| client.references(table.own()?)).map(table::wrap)
     }
 
-    fn takings(&self, py: Python) -> PyResult<u64> {
-        self.call(py, |client| Ok(client.takings()))
+    fn takings(&self) -> PyResult<u64> {
+        Ok(self.open()?.takings())
     }
 
     fn fences(&self, py: Python) -> PyResult<u64> {
@@ -314,7 +316,12 @@ impl Client {
             _ => self.open().map(drop),
         };
         interruptibly(py, check, move || {
-            let job = client.job_with_id(job.0)?;
+            // Without an answer, a wait that times out would give a status that is made up.
+            let job = if timeout.is_some() {
+                client.job_with_id(job.0)?
+            } else {
+                client.known_job(job.0)
+            };
             loop {
                 let left = timeout.unwrap_or(Duration::MAX).saturating_sub(began.elapsed());
                 let status = job.wait_timeout(left.min(STALL_POLL))?;
@@ -335,6 +342,11 @@ impl Client {
         })
     }
 
+    fn trace(&self, py: Python, job: Job, seconds: f64) -> PyResult<String> {
+        let time = Duration::try_from_secs_f64(seconds).unwrap_or_default();
+        self.call(py, move |client| Ok(client.job_with_id(job.0)?.trace(time)?.to_json()))
+    }
+
     fn retry(&self, py: Python, job: Job, program: Option<TableRef>) -> PyResult<()> {
         self.call(py, move |client| match (client.job_with_id(job.0)?, program) {
             (job, Some(program)) => job.retry_with(program.own()?),
@@ -346,12 +358,43 @@ impl Client {
         self.call(py, move |client| client.job_with_id(job.0)?.is_stalled())
     }
 
+    fn report(&self, py: Python, job: Job) -> PyResult<String> {
+        self.call(py, move |client| client.job_with_id(job.0)?.report().map(json))
+    }
+
     fn cancel(&self, py: Python, job: Job) -> PyResult<()> {
         self.call(py, move |client| client.job_with_id(job.0)?.cancel())
     }
 
     fn delete(&self, py: Python, job: Job) -> PyResult<()> {
         self.call(py, move |client| client.job_with_id(job.0)?.delete())
+    }
+
+    /// All the `count` results of a job that is done, with no question but those for their pages.
+    fn all_results<'py>(
+        &self,
+        py: Python<'py>,
+        job: Job,
+        count: usize,
+    ) -> PyResult<Vec<Bound<'py, PyAny>>> {
+        let wanted = Arc::new(());
+        let reader = Arc::downgrade(&wanted);
+        let unread: Vec<Unread> = self.call(py, move |client| {
+            let is_wanted = move || reader.strong_count() > 0;
+            client.known_job(job.0).unread_results(is_wanted).take(count).collect()
+        })?;
+        if unread.len() < count {
+            return Err(AllbackError::new_err("the job's results have been cut short"));
+        }
+        unread
+            .into_iter()
+            .map(|it| py.check_signals().and_then(|()| self.read_result(py, it)))
+            .collect()
+    }
+
+    /// For a job that is known to have had a verdict.
+    fn delete_ended(&self, py: Python, job: Job) -> PyResult<()> {
+        self.call(py, move |client| client.known_job(job.0).delete())
     }
 
     fn delete_unless_fenced(&self, py: Python, job: Job, fences: u64) -> PyResult<()> {
@@ -497,13 +540,14 @@ impl Client {
     }
 }
 
-/// If it is interrupted, `work` carries on by itself and may still take effect.
+/// If it is interrupted, `work` carries on by itself and may still take effect, but no longer waits for room.
 fn interruptibly<T: Send + 'static>(
     py: Python,
     check: impl Fn() -> PyResult<()>,
     work: impl FnOnce() -> Result<T, Error> + Send + 'static,
 ) -> PyResult<T> {
-    let (sender, outcome) = mpsc::channel();
+    let ((sender, outcome), caller) = (mpsc::channel(), allback::Caller::default());
+    let work = caller.delegate(work);
     thread::Builder::new().name("call".into()).spawn(move || _ = sender.send(work()))?;
     let outcome = receive(py, check, &Mutex::new(outcome))?;
     outcome.ok_or_else(|| AllbackError::new_err("the client panicked"))?.map_err(raise)

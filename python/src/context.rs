@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use allback::Error;
 use allback::limits::MAX_NAME_BYTES;
+use allback::{Batch, Error};
 use allback_prover::python::wire::{self, Body, Closing, Method, Table};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyMemoryView};
@@ -28,6 +28,9 @@ pub(crate) struct Context {
     pub depth: u32,
     #[pyo3(get)]
     pub slots: u32,
+    /// Zero outside a batch.
+    #[pyo3(get)]
+    pub batch_size: u32,
 }
 
 impl Context {
@@ -81,6 +84,23 @@ impl Context {
 
     fn excuse(&self, py: Python) -> PyResult<()> {
         self.tell(py, Method::Excuse)
+    }
+
+    fn skip_recheck(&self, py: Python) -> PyResult<()> {
+        self.tell(py, Method::SkipRecheck)
+    }
+
+    #[getter]
+    fn member(&self) -> u32 {
+        self.turn.member
+    }
+
+    fn ask_for_batch(&self, py: Python, size: u32, wait: f64) -> PyResult<()> {
+        self.tell(py, Method::Batch(Batch { size, wait: Duration::from_secs_f64(wait) }))
+    }
+
+    fn fail(&self, py: Python, traceback: String) -> PyResult<()> {
+        self.tell(py, Method::Fail(traceback))
     }
 
     fn stay(&self, py: Python) -> PyResult<()> {

@@ -36,14 +36,28 @@ pub(crate) struct Link {
 }
 
 /// Counts the tasks that have ended. A thread that outlives its task has an old one, and cannot speak for the next.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) struct Turn(u64);
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Turn {
+    ended: u64,
+    /// The task's place in its batch.
+    pub member: u32,
+}
+
+/// What the worker has given this process to run.
+pub(crate) enum Work {
+    Task(Task),
+    Batch(Vec<Task>),
+}
 
 struct State {
     end: End,
+    /// That of the last call.
     turn: Turn,
-    next_task: Option<Task>,
-    heard: Heard,
+    next_task: Option<Work>,
+    /// The places of the running tasks that are cancelled.
+    cancelled: Vec<u32>,
+    /// The places of those that are to end at their next checkpoint. A batch may have tasks of several jobs.
+    draining: Vec<u32>,
     /// Questions are answered in order, so each is known by how many came before it.
     asked: u64,
     answered: u64,
@@ -52,7 +66,6 @@ struct State {
 }
 
 /// What the worker has said of the running task.
-#[derive(Clone, Copy, Default)]
 pub(crate) struct Heard {
     pub is_cancelled: bool,
     pub is_draining: bool,
@@ -88,9 +101,9 @@ impl Link {
             return Err(io::Error::other("the worker has gone"));
         };
         let end = End::open(&File::from(files.next().ok_or(io::ErrorKind::InvalidData)?))?;
-        let (bell, turn) = (end.bell().clone(), Turn(0));
-        let (next_task, heard, asked, answered, awaited) = Default::default();
-        let state = State { end, turn, next_task, heard, asked, answered, awaited };
+        let (bell, turn) = (end.bell().clone(), Turn::default());
+        let (next_task, cancelled, draining, asked, answered, awaited) = Default::default();
+        let state = State { end, turn, next_task, cancelled, draining, asked, answered, awaited };
         LINK.get_or_init(|| Link { state: Mutex::new(state), bell });
         // SAFETY: the handler only stores to an atomic, and an extension is never unloaded.
         unsafe { libc::pthread_atfork(None, None, Some(note_fork)) };
@@ -115,7 +128,7 @@ impl Link {
     /// Makes a call without waiting for it, unless the worker is far behind.
     pub fn tell(&self, py: Python, turn: Turn, method: Method) -> PyResult<()> {
         let mut state = self.state.lock();
-        state.ensure(turn)?;
+        state.speak_for(turn)?;
         state.end.send(&Request::Tell(method));
         let is_sent = state.end.flush();
         drop(state);
@@ -137,17 +150,20 @@ impl Link {
         let mut state = self.state.lock();
         state.ensure(turn)?;
         state.exchange();
-        Ok(state.heard)
+        Ok(Heard {
+            is_cancelled: state.cancelled.contains(&turn.member),
+            is_draining: state.draining.contains(&turn.member),
+        })
     }
 
     /// The next task. If there is none, this waits for a while and gives none.
-    pub fn next_task(&self, py: Python) -> PyResult<Option<(Turn, Task)>> {
+    pub fn next_task(&self, py: Python) -> PyResult<Option<(Turn, Work)>> {
         self.look_or_wait(py, &mut |state| Some((state.turn, state.next_task.take()?)))
     }
 
     pub fn end_task(&self, traceback: Option<String>) {
         let mut state = self.state.lock();
-        state.turn.0 += 1;
+        state.turn = Turn { ended: state.turn.ended + 1, member: 0 };
         state.end.send(&Request::Done(traceback));
         self.bell.ring();
     }
@@ -185,11 +201,25 @@ impl Link {
 impl State {
     fn ensure(&self, turn: Turn) -> PyResult<()> {
         let has_ended = || AllbackError::new_err("this context's task has ended");
-        (turn == self.turn).then_some(()).ok_or_else(has_ended)
+        (turn.ended == self.turn.ended).then_some(()).ok_or_else(has_ended)
+    }
+
+    fn speak_for(&mut self, turn: Turn) -> PyResult<()> {
+        self.ensure(turn)?;
+        if std::mem::replace(&mut self.turn.member, turn.member) != turn.member {
+            self.end.send(&Request::Member(turn.member));
+        }
+        Ok(())
+    }
+
+    fn begin(&mut self, work: Work) {
+        self.next_task = Some(work);
+        self.cancelled.clear();
+        self.draining.clear();
     }
 
     fn ask(&mut self, turn: Turn, method: Method) -> PyResult<u64> {
-        self.ensure(turn)?;
+        self.speak_for(turn)?;
         self.end.send(&Request::Ask(method));
         self.awaited.insert(self.asked, None);
         self.asked += 1;
@@ -212,9 +242,10 @@ impl State {
         self.end.flush();
         while let Some(notice) = self.end.receive().expect("the worker has the same version") {
             match notice {
-                Notice::Task(task) => (self.next_task, self.heard) = (Some(task), Heard::default()),
-                Notice::Cancelled => self.heard.is_cancelled = true,
-                Notice::Draining => self.heard.is_draining = true,
+                Notice::Task(task) => self.begin(Work::Task(task)),
+                Notice::Batch(tasks) => self.begin(Work::Batch(tasks)),
+                Notice::Cancelled(member) => self.cancelled.push(member),
+                Notice::Draining(member) => self.draining.push(member),
                 Notice::Answer(bytes, numbers) => {
                     match self.awaited.get_mut(&self.answered) {
                         Some(answer) => *answer = Some((bytes, numbers)),

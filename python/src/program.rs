@@ -27,7 +27,7 @@ impl Program {
     #[staticmethod]
     fn at(py: Python, path: PathBuf, data: Vec<PathBuf>) -> PyResult<Self> {
         let program = exit::detach(py, || allback_prover::Program::at_with(&path, &data));
-        Ok(Program(Arc::new(program.map_err(refuse)?.into())))
+        Ok(Program(Arc::new(program.map_err(refuse)?.sharing_processes().into())))
     }
 
     fn add_file(&self, name: PathBuf, bytes: &[u8]) {

@@ -3,7 +3,7 @@
 use std::ffi::OsString;
 use std::time::Duration;
 
-use allback::{Backups, Deadline, Weight};
+use allback::{Backups, Deadline, Fraction, Weight};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
@@ -33,6 +33,12 @@ impl JobOptions {
     fn weight(&self, weight: f64) -> PyResult<Self> {
         let weight = Weight::new(weight).map_err(|it| PyValueError::new_err(it.to_string()))?;
         Ok(JobOptions(self.0.clone().weight(weight)))
+    }
+
+    fn recheck(&self, fraction: f64) -> PyResult<Self> {
+        let fraction =
+            Fraction::new(fraction).map_err(|it| PyValueError::new_err(it.to_string()))?;
+        Ok(JobOptions(self.0.clone().recheck(fraction)))
     }
 
     fn deadline_in(&self, time: Option<Duration>) -> Self {

@@ -29,7 +29,8 @@ impl Call<'_> {
     pub fn into_task(self) -> PyResult<Prioritized> {
         let Call((name, shape), arguments, tables, options) = self;
         let (arguments, tables) = (arguments.as_bytes().into(), table::unwrap(&tables)?);
-        Ok(wire::complete(DynamicTask { name, shape, arguments, tables, priority: 0 }, options))
+        let task = DynamicTask { name, shape, arguments, tables, priority: 0 };
+        wire::complete(task, options).map_err(crate::error::raise)
     }
 
     /// For a task's call.

@@ -7,7 +7,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
 use crate::context::Context;
-use crate::link::Link;
+use crate::link::{Link, Work};
 use crate::{table, view};
 
 /// Dead cycles are looked for this often, or so much less often that it takes a hundredth of the time.
@@ -21,16 +21,30 @@ pub(crate) fn connect() -> PyResult<()> {
 
 /// Runs tasks until the worker kills this process. `types` are their names and shapes.
 ///
-/// `run(context, name, arguments, tables)` runs one, and returns its traceback if it fails.
+/// `run(context, name, arguments, tables)` runs one, and returns its traceback if it fails. It is called for each task of a
+/// batch in turn, until one fails.
 #[pyfunction]
 pub(crate) fn serve(types: Vec<(String, String)>, run: &Bound<PyAny>) -> PyResult<()> {
     let (py, link) = (run.py(), Link::get()?);
     link.announce(py, &Request::Ready(types))?;
     let mut collect_at = Instant::now() + COLLECT_EVERY;
     loop {
-        if let Some((turn, Task { name, arguments, tables, depth, slots })) = link.next_task(py)? {
-            let (cx, arguments) = (Context { turn, depth, slots }, PyBytes::new(py, &arguments));
-            let traceback = run.call1((cx, name, arguments, table::wrap(tables)))?.extract()?;
+        if let Some((mut turn, work)) = link.next_task(py)? {
+            let mut call = |Task { name, arguments, tables, depth, slots }, batch_size| {
+                let cx = Context { turn, depth, slots, batch_size };
+                turn.member += 1;
+                run.call1((cx, name, PyBytes::new(py, &arguments), table::wrap(tables)))?.extract()
+            };
+            let traceback = match work {
+                Work::Task(task) => call(task, 0)?,
+                Work::Batch(tasks) => {
+                    let (size, mut tasks) = (tasks.len() as u32, tasks.into_iter());
+                    let traceback = tasks.find_map(|task| call(task, size).transpose());
+                    // The worker keeps their tables until these are dropped.
+                    tasks.for_each(|unread| drop(table::wrap(unread.tables)));
+                    traceback.transpose()?
+                }
+            };
             link.end_task(traceback);
         }
         let now = Instant::now();

@@ -328,3 +328,19 @@ if __name__ == "__main__": print(shown(*allback.Client().submit("counted", make)
     )
     said = [output("main.py", env={**join_env(bare), "PYTHONHASHSEED": it}) for it in "12"]
     assert said == ["y=2 x=1 0"] * 2
+
+
+def test_a_client_that_an_installed_command_runs_may_send_such_objects(bare):
+    """As under `pytest`, whose own file stays behind."""
+    job = """
+import allback
+VARS = []
+@allback.task
+def show(cx): return shown(VARS)
+def main():
+    VARS.extend(made())
+    print(*allback.Client().run(show).results)
+"""
+    put({"job.py": VARIABLES + job, ".venv/site-packages/command.py": "import job\njob.main()"})
+    env = {**join_env(bare), "PYTHONPATH": os.getcwd()}
+    assert output(".venv/site-packages/command.py", env=env) == "y=2 x=1"

@@ -1,9 +1,6 @@
-import json
 import os
 import subprocess
-import sys
 from contextlib import contextmanager
-from pathlib import Path
 
 import pytest
 from pooled import FANOUT, ask, hop
@@ -77,13 +74,3 @@ def test_a_python_task_is_spawned_by_name_but_takes_no_tables(cluster):
         cluster.run(ask, named, pools=[cluster.put(b"")])
     with pytest.raises(TypeError, match="keywords or one value"):
         cluster.run(named, 1, 2)
-
-
-def test_the_guided_search_sorts_its_stack():
-    example = Path(__file__).parents[2] / "examples/guided.py"
-    answer, figures = subprocess.check_output([sys.executable, example], text=True).splitlines()
-    stack, flips = map(json.loads, answer.split(" is sorted by "))
-    for n in flips:
-        stack[:n] = reversed(stack[:n])
-    stacks, _, _, passes, *_ = figures.split()
-    assert stack == [*range(16)] and int(stacks) > 50 * int(passes)

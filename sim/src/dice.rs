@@ -55,6 +55,10 @@ impl Policy for Dice {
         Admission { forwards: one_in(&mut self.rng, 3), hold }
     }
 
+    fn asks_for_tasks(&self, _: &Situation) -> bool {
+        self.term > self.commit_after
+    }
+
     fn sheds_at_once(&self, _: &Situation) -> bool {
         self.term < self.commit_after
     }
@@ -69,6 +73,10 @@ impl Policy for Dice {
 
     fn commit_at(&self, _: &News, here: &Situation) -> Time {
         here.bank.committed_at() + self.commit_after
+    }
+
+    fn patience(&self, _: &News, _: &Situation) -> Duration {
+        self.commit_after / 2
     }
 
     fn record_commit(&mut self, _: &Situation, _: Time) {

@@ -4,7 +4,6 @@
 
 use std::collections::BTreeMap;
 
-use allback_bank::{Role, Server, ServerConfig, Settings};
 use allback_protocol::commit::{Commit, Request};
 use allback_protocol::feed::{Changes, Fact, News, Version};
 use allback_protocol::fleet::{Inbox, Member};
@@ -15,6 +14,7 @@ use allback_protocol::standing::Blame;
 use allback_protocol::status::ReplicaStatus;
 use allback_protocol::task::{Delivery, Kind, Place, Spawn};
 use allback_protocol::{BankId, ClusterId, TableId, WorkerId, codec};
+use allback_server::{Role, Server, ServerConfig, Settings};
 use allback_worker::{Call, Effects, Worker, WorkerConfig};
 use bytes::Bytes;
 use fastrand::Rng;
@@ -253,6 +253,7 @@ fn claimed_in(datagram: &[u8]) -> Vec<Delivery<'_>> {
                 flushed_as: None,
                 keeps_failing: false,
                 puts_wait: false,
+                witnesses: Vec::new(),
                 label,
                 mark,
                 tie,
@@ -287,7 +288,7 @@ struct Desk {
 impl Desk {
     fn commit(&mut self, worker: usize, commit: &[u8]) {
         let seq = self.lines[worker].map_or(0, |(_, commits)| commits) + 1;
-        self.send(worker, codec::encode(&ToBank::Commit { seq, commit }));
+        self.send(worker, codec::encode(&ToBank::Commit { seq, commit, patience_us: 0 }));
     }
 
     fn send(&mut self, caller: usize, frame: Bytes) {

@@ -2,7 +2,7 @@
 //!
 //! The banks, their consensus and the workers' state are the production code. One seed picks a
 //! [`Shape`], the jobs and the faults, and replays exactly. A broken promise is a panic whose
-//! message begins with the promise's name. See `docs/simulator.md`.
+//! message begins with the promise's name. See `sim/README.md`.
 //!
 //! A story scripts the same [`World`] by hand:
 //!
@@ -53,8 +53,8 @@ pub use seeds::{Failure, run_seeds};
 pub use service::{Delays, Service, service};
 pub use shape::Shape;
 pub use storm::{
-    ESCROWS, besiege, dwindle, gamble, garble, haggle, interrupt, outage, relapse, simulate,
-    turnover, unaudited,
+    AWAY, BATCHES, ESCROWS, WATCHED, besiege, deceive, dwindle, gamble, garble, haggle, interrupt,
+    outage, relapse, simulate, turnover, unaudited,
 };
 pub use successors::successors;
 pub use weather::{Health, weather};

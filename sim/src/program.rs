@@ -37,6 +37,8 @@ pub enum Step {
     UnsavedTable(usize),
     /// Makes a table that contains the last two of the list, and puts it in their place.
     PutWith,
+    /// The same for a table of so many bytes.
+    NestedTable(usize),
     /// Puts the tables that the last of the list contains in its place.
     References,
     /// Makes a table whose clean-up task carries the last of the list, and adds it to the list.
@@ -166,6 +168,8 @@ pub struct Mission {
     pub options: JobOptions,
     /// How it updates those, each time after waiting for so long.
     pub updates: Vec<(Duration, JobOptions)>,
+    /// The same after its suspensions or backups.
+    pub late_updates: Vec<(Duration, JobOptions)>,
 }
 
 impl Step {
@@ -200,6 +204,7 @@ impl Mission {
             puts: false,
             options: JobOptions::new(),
             updates: Vec::new(),
+            late_updates: Vec::new(),
             pins: false,
             repeats: false,
             cancels_after: None,

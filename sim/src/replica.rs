@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use allback_bank::{Server, ServerConfig};
 use allback_consensus::{
     Barrier, Config, Consensus, MemoryDisk, Output, RestartToken, Saved, Term,
 };
@@ -12,6 +11,7 @@ use allback_protocol::link::{Address, LinkEvent, Time};
 use allback_protocol::message::{Answer, Query};
 use allback_protocol::wait::Need;
 use allback_replica::{Bridge, Error};
+use allback_server::{Server, ServerConfig};
 use fastrand::Rng;
 
 use crate::Machine;
@@ -194,6 +194,10 @@ impl Replica {
                     if self.leads.is_some() {
                         shared.checker().report.queries +=
                             queries::ask_now_and_then(&mut self.server, &mut self.queries, now);
+                        if shared.is_traced {
+                            shared.checker().report.traced_runs +=
+                                queries::trace(&mut self.server, &mut self.queries, now);
+                        }
                     }
                     continue;
                 }

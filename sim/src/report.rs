@@ -9,7 +9,7 @@ use allback_protocol::{WorkerId, codec};
 macro_rules! report {
     (sums { $($(#[$doc:meta])* $sum:ident,)* } worst { $($(#[$wdoc:meta])* $worst:ident,)* }) => {
         /// What happened in one run, or in many.
-        #[derive(Clone, Debug, Default, PartialEq, Eq)]
+        #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
         pub struct Report {
             $($(#[$doc])* pub $sum: u64,)*
             $($(#[$wdoc])* pub $worst: Duration,)*
@@ -65,6 +65,8 @@ report! {
         rewinds,
         /// Queries of the checker that leaders answered.
         queries,
+        /// Runs that the checker has found in traces.
+        traced_runs,
         /// Log entries committed.
         entries,
         /// Those of them after which tasks waited on disk.
@@ -131,6 +133,10 @@ report! {
         orphan_runs,
         /// Tables that were put without waiting.
         unsaved_tables,
+        /// Those of them that contain others.
+        nested_tables,
+        /// References that were taken out of such tables before their saves.
+        unsaved_references,
         /// Unsaved tables that went in a loan without their bytes.
         stubs,
         /// Times that a task read one from its saver's memory.
@@ -169,6 +175,12 @@ report! {
         flushes,
         /// Checkpoints that were confirmed.
         checkpoints,
+        /// Runs of tasks that had to keep away from a host.
+        away_runs,
+        /// Runs whose batch ran in the slot of another.
+        riders,
+        /// Batches that failed as a whole.
+        failed_batches,
         /// Runs that began at a checkpoint.
         resumed_runs,
         /// Bursts that the driver harvested.
@@ -205,11 +217,19 @@ report! {
         moved_jobs,
         /// Changes to jobs' settings.
         updates,
+        /// Runs of rechecked tasks that returned, and found no witness that agreed.
+        witnesses,
+        /// Jobs that were done though a host was barred from them.
+        outvoted,
+        /// Those that failed instead, since its unchecked runs had counted.
+        tainted,
+        /// Tasks that such a host sent back.
+        turned_away,
         /// Jobs that were not done by their deadlines.
         late_jobs,
         /// Times that a user was told that a table is lost.
         lost_reads,
-        /// A hash of when every turn was taken and of every log entry.
+        /// A hash of when every turn was taken, of every log entry, and of the banks' states now and then.
         trail,
     }
     worst {
@@ -227,8 +247,7 @@ report! {
 impl Report {
     pub(crate) fn count_datagram(&mut self, sender: Option<WorkerId>, datagram: &[u8]) {
         self.datagrams += 1;
-        let is_stub =
-            |unsaved_table: &&SentTable| matches!(unsaved_table.contents, SentContents::Stub(..));
+        let is_stub = |it: &&SentTable| !matches!(it.contents, SentContents::Whole(_));
         match codec::decode(datagram) {
             Ok(Datagram::Loan(loan)) => {
                 self.loans += 1;

@@ -46,6 +46,16 @@ pub struct Shape {
     pub has_pooled_tasks: bool,
     /// Whether every third task is sticky, with one of a few keys.
     pub has_sticky_tasks: bool,
+    /// Whether every fourth task must run on another host than its parent.
+    pub has_away_tasks: bool,
+    /// Whether workers report what their slots do, and what they record.
+    pub is_watched: bool,
+    /// Whether the checker traces jobs now and then.
+    pub is_traced: bool,
+    /// Whether most tasks do their first work in a batch.
+    pub has_batches: bool,
+    /// How many hosts the machines take turns at, unless each is its own.
+    pub hosts: Option<usize>,
     /// Whether every second worker has one of the two task types in an older shape.
     pub is_mixed: bool,
     /// How many clients share the jobs.
@@ -119,6 +129,8 @@ pub struct Shape {
     pub rewinds: bool,
     /// Whether each mission is given settings and updates at random.
     pub draws_settings: bool,
+    /// Whether each mission's job is rechecked, wholly or in part.
+    pub rechecks: bool,
     /// Whether to print what happens.
     pub trace: bool,
 }
@@ -140,6 +152,11 @@ impl Default for Shape {
             pools: Vec::new(),
             has_pooled_tasks: false,
             has_sticky_tasks: false,
+            is_traced: false,
+            is_watched: false,
+            has_away_tasks: false,
+            has_batches: false,
+            hosts: None,
             task_memory: None,
             kernel_memory: None,
             has_heavy_tasks: false,
@@ -178,6 +195,7 @@ impl Default for Shape {
             suspensions: Vec::new(),
             rewinds: false,
             draws_settings: false,
+            rechecks: false,
             trace: false,
         }
     }
@@ -203,6 +221,11 @@ impl Shape {
             pools: if has_pool { vec![&[POOL, DEFAULT], &[DEFAULT], &[POOL]] } else { Vec::new() },
             has_pooled_tasks: has_pool,
             has_sticky_tasks: (seed >> 56) % 5 == 0,
+            is_traced: false,
+            is_watched: false,
+            has_away_tasks: false,
+            has_batches: false,
+            hosts: None,
             task_memory: Some(256),
             kernel_memory: None,
             has_heavy_tasks: (seed >> 52) % 4 == 0,
@@ -249,6 +272,7 @@ impl Shape {
             suspensions: Vec::new(),
             rewinds: false,
             draws_settings: false,
+            rechecks: false,
             trace: false,
         }
     }

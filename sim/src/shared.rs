@@ -6,12 +6,13 @@ use std::fmt;
 use std::rc::{Rc, Weak};
 
 use allback_protocol::TableId;
+use allback_protocol::host::HostId;
 use allback_protocol::link::Time;
 use allback_protocol::mark::Mark;
 use allback_protocol::membership::Order;
 use allback_protocol::size::Killed;
 use allback_protocol::tables::DiskId;
-use allback_protocol::task::{Kind, StickyKey};
+use allback_protocol::task::{Kind, Place, StickyKey};
 use fastrand::Rng;
 use rustc_hash::FxHashSet;
 
@@ -35,8 +36,13 @@ pub(crate) struct Shared {
     pub machines_of: RefCell<BTreeMap<TaskNo, Vec<Machine>>>,
     has_pooled_tasks: bool,
     has_sticky_tasks: bool,
+    has_away_tasks: bool,
+    pub has_batches: bool,
+    hosts: Option<usize>,
     pub has_deep_tables: bool,
     pub has_dice: bool,
+    pub is_watched: bool,
+    pub is_traced: bool,
     pub spreads_names: bool,
     pub suspensions: Vec<(std::time::Duration, allback_protocol::suspension::Mode)>,
     pub rewinds: bool,
@@ -77,9 +83,14 @@ impl Shared {
             machines_of: RefCell::default(),
             has_pooled_tasks: shape.has_pooled_tasks,
             has_sticky_tasks: shape.has_sticky_tasks,
+            has_away_tasks: shape.has_away_tasks,
+            has_batches: shape.has_batches,
+            hosts: shape.hosts,
             clock,
             has_deep_tables: shape.has_deep_tables,
             has_dice: shape.has_dice,
+            is_watched: shape.is_watched,
+            is_traced: shape.is_traced,
             spreads_names: shape.spreads_names,
             suspensions: shape.suspensions.clone(),
             rewinds: shape.rewinds,
@@ -122,6 +133,26 @@ impl Shared {
     pub fn sticky_key(&self, task: TaskNo) -> Option<StickyKey> {
         let unasked = (self.has_sticky_tasks && task % 3 == 1).then_some(u64::from(task) % 11);
         self.checker().program.sticky_key(task).or(unasked).map(StickyKey::of)
+    }
+
+    /// The name of the host that a machine is part of.
+    pub fn host_of(&self, machine: Machine) -> String {
+        format!("m{}", self.hosts.map_or(machine, |hosts| machine % hosts))
+    }
+
+    /// Where a `task` goes that a run on `machine` spawns with this `mark`, and wishes to have in `place`.
+    pub fn place_of(&self, task: TaskNo, mark: Mark, place: Place, machine: Machine) -> Place {
+        if place == Place::OtherHost
+            || self.has_away_tasks
+                && task % 4 == 2
+                && !place.is_goal()
+                && !matches!(place, Place::After(_))
+        {
+            let host = self.host_of(machine);
+            self.checker().must_avoid(task, mark, &host);
+            return Place::NotOn(HostId::of(&host));
+        }
+        self.sticky_key(task).and_then(|key| place.stuck_to(key)).unwrap_or(place)
     }
 
     pub fn trace(&self, what: fmt::Arguments) {

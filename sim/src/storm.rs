@@ -3,14 +3,24 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use allback_protocol::pool::DEFAULT;
 use allback_protocol::suspension::Mode;
 use fastrand::Rng;
 
 use crate::checker::Trust;
-use crate::{Fault, Machine, Mission, Report, Shape, World, hostile, ms, one_in, pick, workload};
+use crate::{
+    Fault, Health, Machine, Mission, POOL, Report, Shape, World, hostile, ms, one_in, pick,
+    workload,
+};
 
 /// In a storm whose seed has this bit, large puts return early and are frequent, and faults are aimed at their putters.
 pub const ESCROWS: u64 = 1 << 63;
+/// In one whose seed has this bit, workers share hosts, and many tasks must run on another than their parent.
+pub const AWAY: u64 = 1 << 61;
+/// In one whose seed has this bit, workers report what their slots do, and jobs are traced.
+pub const WATCHED: u64 = 1 << 57;
+/// In one whose seed has this bit, most tasks share batches.
+pub const BATCHES: u64 = 1 << 60;
 
 /// Runs one seed, and prints what happens if `trace` is set.
 ///
@@ -205,6 +215,33 @@ pub fn haggle(seed: u64, trace: bool) -> Report {
     storm.world.settle()
 }
 
+/// Like [`simulate`], but jobs are rechecked, and in most runs one machine lies. Some are suspended, or go back to backups.
+///
+/// # Panics
+/// If a promise is broken.
+pub fn deceive(seed: u64, trace: bool) -> Report {
+    let mut storm = Storm::draw(seed, trace, |shape| {
+        // Three honest hosts that can run any task are always brought back.
+        shape.workers.extend([None; 3]);
+        (shape.keepers, shape.first_workers) = (shape.workers.len(), usize::MAX);
+        (shape.pools, shape.has_pooled_tasks, shape.is_mixed) = Default::default();
+        (shape.rechecks, shape.rewinds) = (true, shape.seed % 4 == 1);
+        shape.suspensions = match shape.seed % 4 {
+            0 => vec![(ms(0), Mode::Stop { grace_ms: 30 })],
+            1 => vec![(ms(0), Mode::KeepRunning); 2],
+            _ => Vec::new(),
+        };
+    });
+    storm.kinds.retain(|&kind| kind != Kind::LoseBank);
+    if !seed.is_multiple_of(3) {
+        let liar = storm.world.worker(storm.rng.usize(..storm.world.shape.workers.len()));
+        storm.world.inject(Fault::Health(liar, Health::Lying));
+    }
+    storm.plan_removals(seed, 4);
+    storm.rage();
+    storm.world.settle()
+}
+
 struct Storm {
     world: World,
     rng: Rng,
@@ -265,7 +302,7 @@ impl Storm {
         let mut shape = Shape { trace, keeps_tokens: seed % 2 == 1, ..Shape::draw(&mut rng) };
         // Most storms are over before that wait, and would never strike the end of a recount.
         if seed.is_multiple_of(5) {
-            shape.parting = allback_bank::Settings::default().parting;
+            shape.parting = allback_server::Settings::default().parting;
         }
         let is_heavy = one_in(&mut rng, 25);
         if is_heavy {
@@ -288,6 +325,18 @@ impl Storm {
         shape.early_save_time = putters.as_mut().map(|rng| ms(pick(rng, &[5, 60, 400, 400, 1500])));
 
         adjust(&mut shape);
+        shape.is_watched = seed & WATCHED != 0;
+        shape.is_traced = shape.is_watched;
+        shape.has_batches = seed & BATCHES != 0;
+        if seed & AWAY != 0 {
+            // Two workers that can run all tasks are sure to be brought back, and are on different hosts.
+            shape.workers.resize(shape.workers.len().max(2), None);
+            (shape.keepers, shape.first_workers) =
+                (shape.keepers.max(2), shape.first_workers.max(2));
+            (shape.is_mixed, shape.has_away_tasks) = (false, true);
+            shape.pools.iter_mut().take(2).for_each(|pools| *pools = &[POOL, DEFAULT]);
+            shape.hosts = [None, Some(2), Some(3)][seed as usize % 3];
+        }
         let mut world = World::new(shape);
         world.shared.trace(format_args!("{:?}", world.shape));
         workload::draw(&mut world, &mut rng, span, is_heavy);

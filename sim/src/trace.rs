@@ -31,7 +31,7 @@ fn from_bank(frame: &[u8]) -> String {
 
 fn to_bank(frame: &[u8]) -> String {
     match codec::decode(frame) {
-        Ok(ToBank::Commit { seq, commit }) => {
+        Ok(ToBank::Commit { seq, commit, .. }) => {
             format!("Commit {seq} {:?}", codec::decode::<Commit>(commit).ok())
         }
         Ok(ToBank::Batch { lane, seq, .. }) => format!("Batch {lane:?} {seq}"),

@@ -20,6 +20,8 @@ pub enum Health {
     Crashing,
     /// All work takes 30 times as long.
     Slow,
+    /// Every task of a rechecked job gets a wrong sum.
+    Lying,
 }
 
 /// Runs a search while some machines are unwell for good. Others are for a while, tasks err by chance, and leaders
@@ -124,7 +126,12 @@ impl World {
     pub fn named(&self) -> Vec<WorkerId> {
         let checker = self.shared.checker();
         let banks = (0..self.shape.banks.len() as u16).map(|id| checker.state.bank(BankId(id)));
-        banks.flat_map(|bank| bank.workers().filter(|&it| !bank.bars(it).is_empty())).collect()
+        banks
+            .flat_map(|bank| {
+                bank.workers()
+                    .filter(|&it| !bank.identities().bars(it, bank.standings()).is_empty())
+            })
+            .collect()
     }
 
     /// Runs a job of so many tasks of 40 ms.

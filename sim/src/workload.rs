@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use allback_protocol::recheck::Fraction;
 use allback_protocol::settings::{Deadline, JobOptions, Weight};
 use allback_protocol::task::Place;
 use fastrand::Rng;
@@ -101,6 +102,12 @@ pub(crate) fn draw_settings(mission: &mut Mission, rng: &mut Rng) {
     let mut all = Vec::from_iter((0..pick(rng, &[1, 1, 1, 2, 3, 6])).map(|_| draw(rng)));
     mission.options = all.remove(0).owner(pick(rng, &["", "alice", "bob"]));
     mission.updates = all.into_iter().map(|it| (ms(pick(rng, &[0, 20, 300])), it)).collect();
+}
+
+/// Has all of a mission's tasks rechecked, or some.
+pub(crate) fn draw_recheck(mission: &mut Mission, rng: &mut Rng) {
+    let fraction = Fraction::new(pick(rng, &[1.0, 1.0, 0.3])).expect("all are in range");
+    mission.options = mission.options.clone().recheck(fraction);
 }
 
 /// Gives `world` relays that begin all through `span`.

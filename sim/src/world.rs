@@ -4,16 +4,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use allback_bank::{Rules, ServerConfig, Settings};
+use allback_bank::Rules;
 use allback_consensus::{self as consensus, MemoryDisk, Saved};
+use allback_protocol::activity::Cursor;
 use allback_protocol::link::{Address, Time};
 use allback_protocol::loan::Datagram;
 use allback_protocol::membership::{Removal, may_still_serve};
 use allback_protocol::message::{Answer, Query};
 use allback_protocol::names::Matter;
+use allback_protocol::status::SlotTime;
+use allback_protocol::trace::Recorded;
 use allback_protocol::{BankId, TableId};
+use allback_server::{ServerConfig, Settings};
 use fastrand::Rng;
 
+use crate::checker::fingerprint;
 use crate::disk::Disk;
 use crate::network::{Network, address};
 use crate::node::{Diary, Duty, Node};
@@ -140,6 +145,9 @@ impl World {
         if self.shape.draws_settings {
             crate::workload::draw_settings(&mut mission, &mut self.shared.rng());
         }
+        if self.shape.rechecks {
+            crate::workload::draw_recheck(&mut mission, &mut self.shared.rng());
+        }
         self.shared.checker().expect_rounds(mission.rounds, mission.at.max(self.now()));
         let machine = self.client(self.missions % self.shape.clients);
         self.missions += 1;
@@ -194,7 +202,11 @@ impl World {
         } else {
             self.run(Duration::from_secs(8));
         }
-        Report { seeds: 1, simulated_ms: self.now().as_millis() as u64, ..self.report() }
+        let mut report = self.report();
+        for replica in (0..self.machines.len()).filter_map(|machine| self.replica(machine)) {
+            report.trail = report.trail.rotate_left(7) ^ fingerprint(replica.server.bank());
+        }
+        Report { seeds: 1, simulated_ms: self.now().as_millis() as u64, ..report }
     }
 
     /// The time since the world began.
@@ -227,6 +239,35 @@ impl World {
     /// The status of the job that began with `root`, even if it has been deleted.
     pub fn status(&self, root: TaskNo) -> allback_protocol::status::JobStatus {
         self.shared.checker().status(root).expect("the job has been submitted")
+    }
+
+    /// The same for one that may have gone back to a backup.
+    pub fn latest_status(&self, root: TaskNo) -> allback_protocol::status::JobStatus {
+        self.shared.checker().latest_status(root).expect("the job has a home")
+    }
+
+    /// What the leader of its home `bank` says of the slots' time while that job runs.
+    pub fn slot_time(&mut self, bank: u16, root: TaskNo) -> Option<Box<SlotTime>> {
+        let job = self.shared.checker().job_of(root)?;
+        let Answer::Jobs(mut jobs) = self.ask(bank, &Query::Job { job, wait: false })? else {
+            return None;
+        };
+        jobs.pop()?.slots
+    }
+
+    /// Asks a bank's leader what so many `workers` have recorded of that job.
+    pub fn trace(
+        &mut self,
+        bank: u16,
+        root: TaskNo,
+        workers: u32,
+        after: Cursor,
+    ) -> Option<Recorded> {
+        let job = self.shared.checker().job_of(root)?;
+        match self.ask(bank, &Query::Trace { job, workers, after })? {
+            Answer::Trace(recorded) => recorded,
+            _ => None,
+        }
     }
 
     /// How many slots the job that began with `root` has just now.
@@ -281,6 +322,14 @@ impl World {
         self.shared.checker().state.bank(BankId(bank)).bytes()
     }
 
+    /// How many tasks wait for a slot at a bank, and not on its workers.
+    pub fn queued(&self, bank: u16) -> u32 {
+        let checker = self.shared.checker();
+        let bank = checker.state.bank(BankId(bank));
+        let stocks = bank.queues().queued_stocks(bank.parts(), bank.windows());
+        stocks.iter().map(|it| it.tasks).sum()
+    }
+
     /// Whether some job has come to rest for a cut, and not gone on yet.
     pub fn is_any_job_fixed(&self) -> bool {
         let leaders = (0..self.shape.banks.len() as u16).filter_map(|bank| self.leader(bank));
@@ -306,7 +355,7 @@ impl World {
 
     /// How many workers and clients a bank's leader has.
     pub fn identities(&self, bank: u16) -> Option<usize> {
-        Some(self.replica(self.leader(bank)?)?.server.bank().identities())
+        Some(self.replica(self.leader(bank)?)?.server.bank().identity_count())
     }
 
     /// Whether a bank has a leader that exchanges batches with the other banks.
@@ -320,6 +369,11 @@ impl World {
             self.ask(bank, &Query::Home(Matter::Jobs(BankId(bank)))),
             Some(Answer::Position(_))
         )
+    }
+
+    /// Whether the leader of `bank` takes it that batches get to the `other` and back.
+    pub fn reaches(&mut self, bank: u16, other: u16) -> bool {
+        matches!(self.ask(bank, &Query::Silence(BankId(other))), Some(Answer::Silence(None)))
     }
 
     /// How long a write-off of `bank` would still wait, for an operator who reaches only these `others`.
@@ -574,7 +628,7 @@ impl World {
         let members =
             || (0..self.shape.banks.len() as u16).filter(|&id| !checker.is_out(BankId(id)));
         let banks = || members().map(|id| (id, checker.state.bank(BankId(id))));
-        let identities: usize = banks().map(|(_, bank)| bank.identities()).sum();
+        let identities: usize = banks().map(|(_, bank)| bank.identity_count()).sum();
         let in_banks = banks().flat_map(|(id, bank)| {
             bank.remembered().into_iter().map(move |(what, count)| ("bank", id.into(), what, count))
         });

@@ -115,3 +115,38 @@ fn no_drawn_fleet_leaves_a_task_beside_an_idle_slot() {
     assert!(failures.is_empty(), "{failures:?}");
     assert_eq!(report.seeds, 40);
 }
+
+/// Through its bank, a worker that has run dry would be fed only after several slow syncs. That takes 1.5 times the bound.
+#[test]
+fn a_worker_that_has_run_dry_gets_a_task_from_its_neighbours() {
+    const WORKERS: u32 = 24;
+    fn bush(world: &mut World, rng: &mut fastrand::Rng, tasks: u32) -> TaskNo {
+        let first = rng.u32(..tasks);
+        let sizes = [first, tasks - 1 - first].into_iter().filter(|&size| size > 0);
+        let children = Vec::from_iter(sizes.map(|size| Step::spawn(bush(world, rng, size))));
+        world.task([Step::Work(ms(40))].into_iter().chain(children))
+    }
+    let shape = Shape { slots: 1, sync_time: ms(150), forces_bursts: false, ..Shape::default() };
+    let mut world = start(&[(0, &[DEFAULT][..]); WORKERS as usize], shape);
+    let (rng, levels, tasks) = (&mut fastrand::Rng::with_seed(1), 100, 70);
+    let mut line = world.task([]);
+    for _ in 0..levels {
+        let bush = bush(&mut world, rng, tasks - 1);
+        line = world.task([Step::Work(ms(40)), Step::spawn(bush), Step::spawn(line)]);
+    }
+    let root = submit(&mut world, &[line]);
+    let (took, bound) = (time_until_done(&mut world, &[root]), ms(40) * levels * tasks / WORKERS);
+    assert!(took < bound * 11 / 8, "{took:?}, against {bound:?}");
+}
+
+/// A bank serves its own queue deepest first, and so a shallow task only once that is empty.
+#[test]
+fn the_overflow_of_a_hot_key_goes_to_busy_workers_and_not_to_the_bank() {
+    let shape = Shape { slots: 1, forces_bursts: false, ..Shape::default() };
+    let mut world = start(&[(0, &[DEFAULT][..]); 8], shape);
+    let tasks = leaves(&mut world, 400, &[Step::Work(ms(1000))]);
+    let root = world.task(tasks.iter().map(|&task| Step::spawn_at(Place::Key(7), task)));
+    world.submit(Mission::new(root));
+    world.run(ms(900));
+    assert_eq!((started(&world, &tasks), world.queued(0)), (8, 0));
+}

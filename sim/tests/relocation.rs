@@ -88,3 +88,34 @@ fn a_worker_that_restarts_is_not_sent_back_to_a_bank_that_is_down() {
         world.settle();
     }
 }
+
+#[test]
+fn a_crowd_that_starts_with_the_first_bank_mostly_waits_for_the_others() {
+    let (banks, workers) = (vec![1; 3], vec![None; 900]);
+    let mut world = World::new(Shape { banks, first_banks: 1, workers, ..Shape::default() });
+    while world.identities(0).unwrap_or(0) == 0 {
+        world.run(ms(100));
+    }
+    world.run(ms(500));
+    (1..3).for_each(|bank| world.inject(Fault::Start(world.replicas(bank).start)));
+    world.run(ms(4000));
+    let counts = [0, 1, 2].map(|bank| world.identities(bank).unwrap());
+    // The first bank also has the cluster's client.
+    assert!(counts.iter().sum::<usize>() == 901 && counts[0] < 400, "{counts:?}");
+}
+
+#[test]
+fn a_crowd_evens_out_soon_though_a_bank_is_often_late() {
+    let (banks, workers) = (vec![1; 2], vec![None; 150]);
+    let mut world = World::new(Shape { banks, first_banks: 1, workers, ..Shape::default() });
+    world.run(ms(3000));
+    world.inject(Fault::Start(world.replicas(1).start));
+    for _ in 0..4 {
+        world.run(ms(4000));
+        world.inject(Fault::Pause(world.replicas(1).start));
+        world.run(ms(1000));
+        world.inject(Fault::Start(world.replicas(1).start));
+    }
+    world.run(ms(1000));
+    assert!(world.identities(1) >= Some(70), "{:?}", world.identities(1));
+}

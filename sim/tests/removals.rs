@@ -438,5 +438,5 @@ fn a_recount_does_not_wait_for_a_bank_that_all_have_long_missed() {
 }
 
 fn with_true_parting() -> Shape {
-    Shape { parting: allback_bank::Settings::default().parting, ..Shape::default() }
+    Shape { parting: allback_server::Settings::default().parting, ..Shape::default() }
 }

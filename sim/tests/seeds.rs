@@ -3,7 +3,8 @@
 use std::panic::RefUnwindSafe;
 
 use allback_sim::{
-    ESCROWS, Report, gamble, garbage, garble, interrupt, run_seeds, simulate, weather,
+    AWAY, BATCHES, ESCROWS, Report, gamble, garbage, garble, interrupt, run_seeds, simulate,
+    weather,
 };
 
 #[test]
@@ -14,6 +15,7 @@ fn every_promise_holds_through_random_faults() {
     let rare =
         [restores, fences, cancelled, failed, flushes, hand_overs, report.frees, report.barriers];
     assert!(rare.iter().all(|&times| times > report.seeds / 2), "{report:#?}");
+    assert!(report.nested_tables.min(report.unsaved_references) > report.seeds, "{report:#?}");
     assert!(elections > 3 * report.seeds && report.halted > 0, "{report:#?}");
 }
 
@@ -35,11 +37,36 @@ fn every_promise_holds_while_putters_die_before_their_tables_are_saved() {
 
 #[test]
 fn escrows_are_exact_through_cuts_removals_notices_and_limits() {
-    // An odd seed of `besiege` times a small job, which known/banks/waits_for_saves_fill_the_slots.sh shows to be late.
+    // An odd seed of `besiege` times a small job, which known/banks/banks_with_one_slot.sh shows to be late.
     let storms = [interrupt, allback_sim::dwindle, allback_sim::turnover, allback_sim::besiege];
     for (storm, step) in storms.into_iter().zip([1, 1, 1, 2]) {
         let report = run(20 / step, |seed, trace| storm((seed * step) | ESCROWS, trace));
         assert!(report.opened_escrows > report.seeds && report.void_escrows > 0, "{report:#?}");
+    }
+}
+
+#[test]
+fn no_task_runs_on_a_host_that_it_must_keep_away_from() {
+    let storms = [simulate, gamble, interrupt, allback_sim::dwindle, allback_sim::turnover];
+    for (storm, seeds) in storms.into_iter().zip([100, 20, 10, 10, 10]) {
+        let report = run(seeds, |seed, trace| storm(seed | AWAY, trace));
+        assert!(report.away_runs > 5 * report.seeds && report.loans > 0, "{report:#?}");
+    }
+}
+
+#[test]
+fn runs_that_wait_for_saves_keep_no_small_job_from_a_slot() {
+    let race = |half: u64, trace| allback_sim::besiege((2 * half + 1) | ESCROWS, trace);
+    let (report, failures) = run_seeds(45..60, 2, 5, race);
+    assert!(failures.is_empty() && report.opened_escrows > report.seeds, "{failures:#?}");
+}
+
+#[test]
+fn tasks_that_share_batches_count_once_and_take_one_slot() {
+    let storms = [simulate, gamble, interrupt, allback_sim::deceive, allback_sim::turnover];
+    for (storm, seeds) in storms.into_iter().zip([100, 20, 10, 10, 10]) {
+        let report = run(seeds, |seed, trace| storm(seed | BATCHES, trace));
+        assert!(report.riders > 5 * report.seeds && report.failed_batches > 0, "{report:#?}");
     }
 }
 

@@ -8,6 +8,7 @@ use allback_sim::{Fault, Machine, Mission, Shape, Step, TaskNo, World, ms};
 /// Long enough for the second worker to join, and to find that its datagrams get through.
 const WARM_UP: Step = Step::Work(ms(1000));
 const PUT: Step = Step::UnsavedTable(400_000);
+const WRAP: Step = Step::NestedTable(100);
 const KEEP: Step = Step::Keep(ms(20_000));
 const EMIT: Step = Step::Emit { tables: 1, padding: 0 };
 
@@ -26,15 +27,30 @@ fn a_borrower_reads_a_table_that_no_disk_has_and_counts_only_once_it_is_saved() 
 }
 
 #[test]
-fn no_table_is_put_inside_another_before_it_is_saved() {
+fn a_borrower_opens_a_table_that_no_disk_has_and_counts_only_once_it_is_saved() {
+    let mut world = cluster();
+    let child = world.task([Step::References, Step::References, Step::Map, EMIT]);
+    let root = world.task([WARM_UP, PUT, WRAP, WRAP, away(child)]);
+    begin(&mut world, root);
+    world.run(ms(3000));
+    let report = world.report();
+    assert_eq!((report.tasks, report.unsaved_references, report.done), (2, 2, 0));
+    let report = world.settle();
+    assert_eq!((report.runs, report.done, report.departures), (2, 1, 0));
+}
+
+#[test]
+fn a_kept_table_keeps_its_contents_though_its_home_never_heard_of_them() {
     let mut world = cluster();
     let child = world.task([KEEP]);
-    let root = world.task([WARM_UP, PUT, Step::PutWith, away(child)]);
+    let root = world.task([WARM_UP, PUT, WRAP, WRAP, away(child)]);
     let putter = begin(&mut world, root);
-    world.run(ms(3000));
-    assert_eq!((world.report().runs, world.report().loans), (1, 0));
+    world.run(ms(900));
+    world.replicas(0).for_each(|replica| world.inject(Fault::Cut(putter, replica)));
+    world.run_until(|world| world.report().speculative_runs == 1);
     world.inject(Fault::Kill(putter));
-    assert_eq!(world.settle().done, 1);
+    let report = world.settle();
+    assert_eq!((report.done, report.departures), (1, 0));
 }
 
 #[test]

@@ -279,7 +279,7 @@ impl Link {
     }
 
     pub fn send_commit(&mut self, seq: u64, commit: &Commit) -> Option<Vec<Reply>> {
-        self.send(&ToBank::Commit { seq, commit: &codec::encode(commit) });
+        self.send(&ToBank::Commit { seq, commit: &codec::encode(commit), patience_us: 0 });
         self.wait_for(|message| match message {
             FromBank::Receipt { replies, .. } => Some(replies),
             _ => None,

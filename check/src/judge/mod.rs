@@ -3,6 +3,7 @@
 mod ailments;
 mod copies;
 mod drains;
+mod evidence;
 mod failures;
 mod fences;
 mod history;
@@ -26,6 +27,7 @@ mod tables;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod warmth;
 
 use crate::record::{Entry, Line, SECOND, Time};
 pub use ailments::CLEARED_WITHIN;
@@ -67,6 +69,8 @@ pub fn judge(lines: &[Line], skew: Time) -> Report {
     failures::judge(&history, &mut report);
     resources::judge(&history, &mut report);
     service::judge(&history, &mut report);
+    evidence::judge(&history, &mut report);
+    warmth::judge(&history, &mut report);
     for line in lines {
         judge_line(line, &history, &mut report);
     }

@@ -1,4 +1,4 @@
-//! What a service is promised: bills, pools, sticky keys, deadlines, quick small jobs, and jobs that end with their clients.
+//! What a service is promised: bills, slots, traces, pools, sticky keys, deadlines, quick small jobs, and jobs that end with their clients.
 
 use std::collections::HashMap;
 
@@ -14,6 +14,10 @@ use crate::record::{Entry, Event, SECOND, Stint, Time};
 const SETTLES_WITHIN: Time = 10 * SECOND;
 /// What a run may cost beyond the time that it saw itself.
 const OVERHEAD: Time = SECOND / 10;
+/// Twice what `docs/monitoring.md` gives for the lag of the slots' figures.
+const SLOTS_LAG: Time = 6 * SECOND;
+/// How long a trace may take to reach the workers.
+const TRACE_STARTS_WITHIN: Time = SECOND;
 /// The percentiles of a small job's added delay, and the most that each may be.
 const SMALL_DELAYS: [(usize, Time); 2] = [(50, SECOND / 4), (99, 2 * SECOND)];
 
@@ -23,8 +27,11 @@ type Runs<'a> = HashMap<u64, Vec<(&'a Stint, Time)>>;
 pub fn judge(history: &History, report: &mut Report) {
     let runs = runs(history);
     bills_are_fair(history, &runs, report);
+    slots_are_counted(history, &runs, report);
+    traces_have_the_runs(history, &runs, report);
     keys_stick(history, &runs, report);
     pools_keep_apart(history, report);
+    children_keep_away(history, report);
     jobs_expire_on_time(history, report);
     small_jobs_are_quick(history, report);
 }
@@ -72,6 +79,46 @@ fn bills_are_fair(history: &History, runs: &Runs, report: &mut Report) {
     }
 }
 
+/// The figures are sampled, so they may be off by a quarter, and are judged only in a calm.
+fn slots_are_counted(history: &History, runs: &Runs, report: &mut Report) {
+    for line in history.lines {
+        let Entry::Slots { job, computed, all, cluster } = line.entry else { continue };
+        let runs = runs.get(&job).map_or(&[][..], Vec::as_slice);
+        let taken_by = |at: Time| -> Time {
+            let each = |&(run, until): &(&Stint, Time)| {
+                Time::from(run.slots) * until.min(at).saturating_sub(run.since)
+            };
+            runs.iter().map(each).sum()
+        };
+        let (least, most) = (taken_by(line.at.saturating_sub(SLOTS_LAG)), taken_by(line.at));
+        let cluster = f64::from(cluster);
+        let is_right = (least * 3 / 4..=most * 5 / 4).contains(&computed)
+            && (cluster * 0.75..=cluster * 1.25).contains(&all);
+        if !is_right && runs.first().is_none_or(|run| is_calm(history, run.0.since, line.at)) {
+            let what = format!(
+                "job {job} is said to have computed {computed} of {most} us, on {all} of {cluster} slots"
+            );
+            report.broken(Promise::Service, line.at, what);
+        }
+    }
+}
+
+fn traces_have_the_runs(history: &History, runs: &Runs, report: &mut Report) {
+    for line in history.lines {
+        let Entry::Traced { job, since, until, runs: shown } = line.entry else { continue };
+        let runs = runs.get(&job).map_or(&[][..], Vec::as_slice);
+        let begun = runs.iter().filter(|run| run.0.since < line.at + OVERHEAD).count() as u64;
+        let is_within = |(run, end): &&(&Stint, Time)| {
+            run.since > since + TRACE_STARTS_WITHIN && end + TRACE_STARTS_WITHIN < until
+        };
+        let within = runs.iter().filter(is_within).count() as u64;
+        if shown > begun || shown < within && is_calm(history, since, line.at) {
+            let what = format!("a trace of job {job} has {shown} runs, not {within} to {begun}");
+            report.broken(Promise::Service, line.at, what);
+        }
+    }
+}
+
 fn keys_stick(history: &History, runs: &Runs, report: &mut Report) {
     let changes = history.lines.iter().filter(|line| {
         let Entry::Event { event, .. } = &line.entry else { return false };
@@ -110,6 +157,20 @@ fn pools_keep_apart(history: &History, report: &mut Report) {
         if !pools.map_or(pool == "default", |pools| pools.iter().any(|it| it == pool)) {
             let what = format!("a task of pool {pool} ran on a worker of {pools:?}");
             report.broken(Promise::Service, line.at, what);
+        }
+    }
+}
+
+fn children_keep_away(history: &History, report: &mut Report) {
+    for line in history.lines {
+        if let Entry::KeptAway { host, shuns } = &line.entry
+            && host == shuns
+        {
+            report.broken(
+                Promise::Service,
+                line.at,
+                format!("a task ran on {host}, as its parent did"),
+            );
         }
     }
 }

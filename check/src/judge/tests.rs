@@ -1,5 +1,8 @@
 //! A small record that keeps every promise, and for each promise a change that breaks it.
 
+mod evidence;
+mod warmth;
+
 use std::collections::BTreeMap;
 
 use allback::Verdict;
@@ -149,6 +152,32 @@ fn a_bill_is_too_high_falls_or_is_too_low_without_a_fault() {
 }
 
 #[test]
+fn the_slots_time_is_far_from_that_of_the_runs() {
+    let said = |seconds: u64, all| {
+        let slots = Entry::Slots { job: 1, computed: seconds * 1_000_000, all, cluster: 8 };
+        Record::sound().works(stint(1, "w0.1", 0), 10_000).and(10_000, slots)
+    };
+    let broken = [(14, 8.0), (26, 8.0), (5, 8.0), (14, 5.0), (14, 11.0)];
+    let broken = broken.map(|(seconds, all)| said(seconds, all).broken());
+    assert_eq!(broken, [vec![], vec![Service], vec![Service], vec![Service], vec![Service]]);
+    assert_eq!(said(5, 8.0).and(400, fault(350, 400, false)).broken(), []);
+}
+
+#[test]
+fn a_trace_lacks_a_run_or_has_one_too_many() {
+    let showing = |runs| {
+        let traced = Entry::Traced { job: 1, since: 0, until: 5_000_000, runs };
+        Record::sound().works(stint(1, "w0.1", 2_000), 2_500).and(6_000, traced)
+    };
+    assert_eq!(
+        [0, 1, 2].map(|runs| showing(runs).broken()),
+        [vec![Service], vec![], vec![Service]]
+    );
+    let struck = |runs| showing(runs).and(400, fault(350, 400, false)).broken();
+    assert_eq!((struck(0), struck(2)), (vec![], vec![Service]));
+}
+
+#[test]
 fn a_sticky_key_moves_without_cause() {
     let then_on = |worker| {
         let keyed = |run, worker, at| Stint { key: Some(7), ..stint(run, worker, at) };
@@ -170,6 +199,13 @@ fn small_jobs_are_slow_at_the_median_or_in_the_tail() {
     };
     let broken = [(90, 400), (110, 400), (1, 2_100), (3, 2_100)].map(of_200);
     assert_eq!(broken, [vec![], vec![Service], vec![], vec![Service]]);
+}
+
+#[test]
+fn a_task_runs_on_the_host_that_it_shuns() {
+    let on = |host: &str| Entry::KeptAway { host: host.into(), shuns: "a".into() };
+    assert_eq!(Record::sound().and(1, on("b")).broken(), []);
+    assert_eq!(Record::sound().and(1, on("a")).broken(), [Service]);
 }
 
 #[test]

@@ -21,7 +21,7 @@ use super::tree::{Branch, mended};
 use super::{
     PATIENCE, bounds, crash, editions, flood, glutton, graphs, hoard, homes, is_expected, job_name,
     job_number, lemmas, lines, mover, open_calls, pace, programs, prover, puts, questions, reads,
-    ring, service, stranded, swarm, tails, timed, tower, wander,
+    ring, service, stranded, swarm, tails, timed, tower, wander, witnesses,
 };
 use crate::record::{self, Entry, JobNumber, Reader, Shape, Status};
 
@@ -123,6 +123,8 @@ pub enum Mix {
     Lines,
     /// The same, with references in `cx.kept`
     KeptLines,
+    /// Lines of both kinds, beside jobs that wrap tables and are suspended and resumed
+    LineJourneys,
     /// Tasks that emit much and go on running, while every running job is explained
     Questions,
     /// Scopes that wait for thousands of goals, beside tasks that soon make the banks take snapshots
@@ -143,6 +145,10 @@ pub enum Mix {
     Wide,
     /// Tasks that take much memory, beside short jobs
     Gluttons,
+    /// Tasks that share batches, beside short jobs
+    Batches,
+    /// Rechecked jobs, for workers of which one lies, beside short jobs
+    Liars,
     /// Jobs for workers that run `record prover`
     Provers,
     /// The same, beside jobs whose tasks are parked
@@ -161,6 +167,12 @@ pub enum Mix {
     Service,
     /// The same, beside jobs of long tasks that want every slot
     Giants,
+    /// Jobs that send children to other hosts and read their reports, beside short ones
+    Witnesses,
+    /// Jobs that are rechecked, resumed, reported on or traced, for workers of which one lies, beside short jobs
+    Hearings,
+    /// Like `Programs`, with jobs that share their processes
+    Warm,
 }
 
 /// Runs the load until told to finish. Then it stays connected, so that leaving cannot hide a leak.
@@ -265,6 +277,11 @@ impl Mix {
         matches!(self, Mix::Provers | Mix::BadProvers | Mix::LadenProvers)
     }
 
+    /// Whether some of its workers allow programs.
+    pub fn ships_programs(self) -> bool {
+        matches!(self, Mix::Programs | Mix::Warm)
+    }
+
     /// Whether all but its short jobs are [laden](super::laden).
     pub fn is_laden(self) -> bool {
         matches!(self, Mix::Laden | Mix::LadenSearches | Mix::LadenJourneys | Mix::LadenProvers)
@@ -365,6 +382,10 @@ impl Mix {
             Mix::KeptLines => {
                 [jobs(&[Short]), jobs(&[KeptLine; 8]), vec![Work::RareJobs(KeptLine); 12]].concat()
             }
+            Mix::LineJourneys => {
+                let journeys = vec![Work::Trials("journey", mover::trial); 2];
+                [jobs(&[Short]), jobs(&[Line; 4]), jobs(&[KeptLine; 4]), journeys].concat()
+            }
             Mix::Questions => {
                 let questions = vec![Work::Trials("talker", questions::trial); 2];
                 [jobs(&[Short, Hops, Pruned, Proofs]), vec![Work::Pins], questions].concat()
@@ -421,10 +442,29 @@ impl Mix {
                 Work::Trials("placed", service::placed),
                 Work::Trials("attended", service::attended),
             ],
+            Mix::Witnesses => [
+                jobs(&[Short]),
+                vec![Work::Pins],
+                vec![Work::Trials("witnessed", witnesses::trial); 2],
+            ]
+            .concat(),
+            Mix::Hearings => {
+                let hearing = Work::Trials("hearing", super::hearing::trial);
+                let observed = Work::Trials("observed", service::observed);
+                vec![Work::Jobs(Short), Work::Pins, hearing, hearing, observed]
+            }
+            Mix::Warm => vec![Work::Jobs(Short), Work::Pins, Work::Trials("warm", programs::warm)],
             Mix::Giants => [Mix::Service.lanes(), vec![Work::Once(service::giant)]].concat(),
             Mix::Wide => [jobs(&[Wide; 3]), vec![Work::Pins]].concat(),
             Mix::Gluttons => {
                 vec![Work::Jobs(Short), Work::Pins, Work::Trials("glutton", glutton::trial)]
+            }
+            Mix::Batches => {
+                let trials = Work::Trials("batched", super::batches::trial);
+                vec![Work::Jobs(Short), Work::Pins, trials, trials]
+            }
+            Mix::Liars => {
+                vec![Work::Jobs(Short), Work::Pins, Work::Trials("sworn", super::liar::trial)]
             }
             Mix::Provers => {
                 let mut lanes = jobs(&[Short, Short, Short, Bushy, Pruned, Slow, Doomed]);

@@ -224,6 +224,14 @@ pub fn audit(
     Ok((got != right).then(|| format!("{got:?} for {right:?}")))
 }
 
+/// The tables that a job keeps for its results so far, even once it is suspended or cancelled.
+pub fn result_tables(job: &Job) -> Result<Vec<String>, Error> {
+    let so_far = job.results().take_while(|step| !matches!(step, Err(Error::Suspended(_))));
+    let steps: Vec<Step> = so_far.collect::<Result<_, _>>()?;
+    let best = job.best::<Step>("walk")?.map(|best| best.result);
+    Ok(steps.iter().chain(&best).filter_map(|step| step.1.as_ref()).map(Table::id).collect())
+}
+
 /// Whether these are the steps of those walks, each once.
 fn are_all(steps: &[Step], walks: impl IntoIterator<Item = u32>) -> bool {
     let mut got = Vec::from_iter(steps.iter().map(|(it, _)| (it.walk, it.step)));

@@ -3,6 +3,7 @@
 //! A job of size `n` is a tree of tasks numbered `0..n`. Each emits which of its runs counted, so
 //! the judge knows the right answer from `n` alone.
 
+pub mod batches;
 mod bounds;
 pub mod castaway;
 pub mod client;
@@ -12,6 +13,7 @@ pub mod errand;
 mod flood;
 pub mod glutton;
 mod graphs;
+mod hearing;
 mod hindered;
 mod hoard;
 pub mod homes;
@@ -19,6 +21,7 @@ pub mod hostile;
 mod journey;
 mod laden;
 mod lemmas;
+pub mod liar;
 mod library;
 mod lines;
 mod loans;
@@ -44,6 +47,7 @@ mod task;
 mod tower;
 mod tree;
 mod wander;
+mod witnesses;
 pub mod worker;
 
 use crate::record::{self, Entry, JobNumber, SECOND};

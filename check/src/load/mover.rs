@@ -5,12 +5,13 @@ use std::process::{Command, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use allback::{Client, Error, Verdict};
+use allback::{Client, Error, Job, Verdict};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::PATIENCE;
 use super::client::persist;
-use super::journey::{Journey, Part, audit};
+use super::journey::{Journey, Part, audit, result_tables};
+use super::tails::release;
 use crate::record::{self, Entry, SECOND, Time, files_below};
 
 /// How long `docs/suspending.md` lets a job stay paused for a command that has died.
@@ -42,9 +43,9 @@ fn travel(client: &Client, name: &str, journey: u64, part: Part) -> Result<Optio
             }
             // Only then is every file in the place sure to be a part of the copy.
             Some(Verdict::Suspended { .. }) if (copies, mover.mishaps) == (1, 0) => {
-                mover.resume_damaged().and_then(|()| mover.resume())
+                ending(&job, || mover.resume_damaged().and_then(|()| mover.resume()))
             }
-            Some(Verdict::Suspended { .. }) if copies > 0 => mover.resume(),
+            Some(Verdict::Suspended { .. }) if copies > 0 => ending(&job, || mover.resume()),
             None if began.elapsed() < PATIENCE => {
                 if copies == MOST_COPIES || fs::exists("finish").unwrap_or(true) {
                     continue;
@@ -56,7 +57,7 @@ fn travel(client: &Client, name: &str, journey: u64, part: Part) -> Result<Optio
                     // The job is lost, and its backup takes its place.
                     Ok(true) if is_backup && fastrand::bool() => {
                         persist(|| job.cancel().and_then(|()| job.wait()))?;
-                        persist(|| job.delete()).ok();
+                        ending(&job, || persist(|| job.delete())).ok();
                         record::write(Entry::Rewound { journey, since });
                         mover.resume()
                     }
@@ -74,6 +75,15 @@ fn travel(client: &Client, name: &str, journey: u64, part: Part) -> Result<Optio
     persist(|| job.cancel().and_then(|()| job.wait()).and_then(|_| job.delete())).ok();
     fs::remove_dir_all(&mover.place).ok();
     Ok(wrong)
+}
+
+/// Has `end` delete or replace a job, and tells the judge which tables that job kept until then.
+fn ending<T>(job: &Job, end: impl FnOnce() -> T) -> T {
+    // A table that the judge is not told of must go within 30 s of its making, which is stricter.
+    let tables = persist(|| result_tables(job)).unwrap_or_default();
+    let outcome = end();
+    tables.into_iter().for_each(release);
+    outcome
 }
 
 struct Mover {

@@ -16,6 +16,8 @@ use crate::record::{self, Bill, Entry, SECOND, Time};
 pub const SMALL_PATH: Time = 40_000;
 /// How long a job of `run` outlives its client.
 const RUN_PATIENCE: Time = 8 * SECOND;
+/// How many slots the cluster has in which jobs are [observed].
+pub const OBSERVED_SLOTS: u32 = 96;
 /// Longer than any scenario.
 const ENDLESS_MS: u64 = 3_600_000;
 
@@ -50,6 +52,29 @@ pub fn small(client: &Client, name: &str, number: u64) -> Wrong {
 pub fn billed(client: &Client, name: &str, number: u64) -> Wrong {
     let root = Errand::root(number, repeat_with(uneven_leg).take(12));
     finish(&persist(|| client.submit(name, &root))?, &root)
+}
+
+/// Lines of tasks that keep a few slots for 12 s, for a trace and for what their status says of the slots.
+pub fn observed(client: &Client, name: &str, number: u64) -> Wrong {
+    let root = Errand::root(number, [Leg { followers: 29, ..Leg::of(400) }; 8]);
+    let job = persist(|| client.submit(name, &root))?;
+    watch(&job, number, Duration::from_secs(2))?;
+    let (since, time) = (record::now(), 5 * SECOND);
+    let trace = persist(|| job.trace(Duration::from_micros(time)))?;
+    let runs = trace.runs() as u64 + trace.runs_left_out();
+    record::write(Entry::Traced { job: number, since, until: since + time, runs });
+    let began = Instant::now();
+    while watch(&job, number, Duration::from_secs(1))?.is_none() && began.elapsed() < PATIENCE {
+        let status = persist(|| job.status())?;
+        if status.verdict.is_none() {
+            let slots = status.slots.unwrap_or_default();
+            let computed = slots.seconds.computing + slots.seconds.waiting_for_cores;
+            let (computed, all) = ((computed * SECOND as f64) as Time, slots.now.all());
+            record::write(Entry::Slots { job: number, computed, all, cluster: OBSERVED_SLOTS });
+        }
+    }
+    let json = serde_json::from_str::<serde_json::Value>(&trace.to_json());
+    Ok(finish(&job, &root)?.or(json.err().map(|error| format!("a trace that is no JSON: {error}"))))
 }
 
 /// Tasks with sticky keys that all jobs share, and tasks that ask for a pool.

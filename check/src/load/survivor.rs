@@ -24,12 +24,14 @@ pub fn trial(client: &Client, name: &str, journey: u64) -> Result<Option<String>
     persist(|| protecting.submit(name, &first))?;
     let job = persist(|| client.job(name))?;
     let plain = Waiter::start(&format!("wait {name} --json"))?;
-    let (mut keepers, mut rewinds) = (Vec::new(), 0);
+    let (mut keepers, mut rewinds, mut cost) = (Vec::new(), 0, 0.0);
     let wrong = loop {
         let rest =
             Duration::from_millis(if keepers.is_empty() { 500 } else { fastrand::u64(..12_000) });
         let status = persist(|| job.wait_timeout(rest))?;
-        if status.rewinds < rewinds {
+        if status.slot_seconds < std::mem::replace(&mut cost, status.slot_seconds) {
+            break Some(format!("a cost that fell to {cost}"));
+        } else if status.rewinds < rewinds {
             break Some(format!("{} rewinds after {rewinds}", status.rewinds));
         } else if status.rewinds > std::mem::replace(&mut rewinds, status.rewinds) {
             record::write(Entry::Rewound { journey, since });
@@ -38,6 +40,11 @@ pub fn trial(client: &Client, name: &str, journey: u64) -> Result<Option<String>
             Some(Verdict::Done) => {
                 record::write(Entry::Arrived { journey });
                 let wrong = persist(|| audit(client, &job, journey, false))?;
+                let report = persist(|| job.report())?;
+                let runs = report.hosts.iter().map(|it| it.runs).sum();
+                let is_true = (report.rewinds, report.runs, runs)
+                    == (rewinds, status.tally.finished, status.tally.finished);
+                let wrong = wrong.or((!is_true).then(|| format!("{report:?}")));
                 break wrong.or(plain.expect(status.results)?);
             }
             None if began.elapsed() < PATIENCE => {}

@@ -9,11 +9,13 @@ use super::errand::Errand;
 use super::flood::Flood;
 use super::glutton::Glutton;
 use super::graphs::Graph;
+use super::hearing::Hearing;
 use super::hindered::Unlucky;
 use super::hoard::Hoard;
 use super::homes::Dweller;
 use super::hostile::Greed;
 use super::journey::Journey;
+use super::liar::{IS_LIAR, LIAR, Sworn};
 use super::object::{CleanUp, Unruly};
 use super::pace::Pace;
 use super::puts::Puts;
@@ -26,6 +28,7 @@ use super::swarm::Swarm;
 use super::tails::Tail;
 use super::task::Step;
 use super::wander::Wander;
+use super::witnesses::Witness;
 use crate::record::{self, Entry};
 
 /// Works until SIGTERM.
@@ -38,6 +41,8 @@ pub fn run(options: WorkerOptions, edition: Option<usize>) -> Result<()> {
     }
     std::thread::spawn(clear_shelves);
     std::thread::spawn(crate::trouble::follow);
+    IS_LIAR
+        .store(options.host_label.as_deref() == Some(LIAR), std::sync::atomic::Ordering::Relaxed);
     if !options.pool.is_empty() {
         record::write(Entry::Pools { pools: options.pool.clone() });
     }
@@ -62,7 +67,11 @@ pub fn run(options: WorkerOptions, edition: Option<usize>) -> Result<()> {
         .task::<Journey>()
         .task::<Dweller>()
         .task::<Errand>()
+        .task::<Witness>()
         .task::<Glutton>()
+        .task::<Sworn>()
+        .task::<Hearing>()
+        .task::<super::batches::Batched>()
         .task::<Saboteur>();
     Ok(edition.into_iter().fold(worker, editions::teach).run(options)?)
 }

@@ -20,6 +20,7 @@ use crate::load::client::Mix;
 use crate::load::editions::EDITIONS;
 use crate::load::errand::POOL;
 use crate::load::glutton::TASK_MEMORY_MB;
+use crate::load::liar::LIAR;
 use crate::load::puts::DISK_MB;
 use crate::load::swarm::FRONTIER_MB;
 use crate::load::{LARGE_TABLE_BYTES, PATIENCE};
@@ -132,6 +133,10 @@ impl Cluster {
         if layout.load == Load::Rust(Mix::Programs) {
             fs::write("programs.py", include_str!("../../programs.py"))?;
             system(&format!("{} programs.py install", std::env::var(PYTHON)?), "")?;
+        }
+        if layout.load == Load::Rust(Mix::Warm) {
+            fs::write("warm.py", include_str!("../../warm.py"))?;
+            fs::create_dir("copies")?;
         }
         if layout.load == Load::Rust(Mix::Wandering) {
             std::os::unix::fs::symlink("/run", "run")?;
@@ -535,11 +540,15 @@ impl Cluster {
                     let edition = number % EDITIONS;
                     format!("allback-check record {node} worker {flags} --edition {edition}")
                 }
+                Load::Rust(Mix::Liars) => {
+                    let host = if number == 0 { LIAR } else { "NAME" };
+                    format!("allback-check record {node} worker {flags} --host-label {host}")
+                }
                 Load::Rust(Mix::Nameless) => {
                     let name = names::of(self.nodes.len());
                     format!("allback-check record {node} worker {flags} --advertise {name}")
                 }
-                Load::Rust(Mix::Programs) if i % 2 == 1 => format!(
+                Load::Rust(mix) if mix.ships_programs() && i % 2 == 1 => format!(
                     "allback-check record {node} exec BIN/allback worker {flags} --allow-programs"
                 ),
                 Load::Rust(Mix::Service | Mix::Giants) if i == 0 => {
@@ -598,7 +607,7 @@ impl Cluster {
         // Under the worker's own name, the start of each Python process would pass for a restart.
         let suffix = if role == Role::Worker { PROVER } else { "" };
         node.command.env("CHECK_RECORD", "record").env("CHECK_NODE", node.name.clone() + suffix);
-        if self.layout.load == Load::Rust(Mix::Programs) {
+        if matches!(self.layout.load, Load::Rust(mix) if mix.ships_programs()) {
             match role {
                 Role::Client => node.command.env("ALLBACK_JOIN", self.first_bank()),
                 _ => node.command.env("PYTHONPATH", std::path::absolute("installed")?),
@@ -615,11 +624,25 @@ impl Cluster {
                         | Mix::Service
                         | Mix::Giants
                         | Mix::LadenJourneys
+                        | Mix::LineJourneys
+                        | Mix::Hearings
                 )
             )
         {
             node.command.env("ALLBACK_JOIN", format!("@{BANKS}"));
             node.command.env("ALLBACK_CREDENTIALS", "credentials");
+        }
+        if role == Role::Worker && self.layout.load == Load::Rust(Mix::Witnesses) {
+            // Some workers share a host, within a bank and across two.
+            node.command.env("ALLBACK_HOST_LABEL", format!("host-{}", i / 2 % 2));
+        }
+        if role == Role::Worker && self.layout.load == Load::Rust(Mix::Hearings) {
+            // The liar has a worker at each bank, and those must not confirm each other.
+            let is_first = self.of_bank(bank, Role::Worker).is_empty();
+            node.command.env("ALLBACK_HOST_LABEL", if is_first { LIAR } else { &node.name });
+        }
+        if role == Role::Client && self.layout.load == Load::Rust(Mix::Warm) {
+            node.command.env("ALLBACK_PROGRAM_DIR", std::path::absolute("copies")?);
         }
         if self.layout.false_clocks && role != Role::Witness {
             node.set_clock(0)?;

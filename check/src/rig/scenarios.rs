@@ -13,6 +13,7 @@ use super::weather::Weather;
 use crate::load::WIDEST;
 use crate::load::client::Mix;
 use crate::load::pace::WITHOUT_NAMES_MS;
+use crate::load::service::OBSERVED_SLOTS;
 use crate::record::{self, Entry, SECOND};
 use crate::trouble::Trouble::*;
 
@@ -43,6 +44,7 @@ pub const QUICK: &[Scenario] = &[
         FullDisk(Machines(0), 2_000), StaleMajority,
     ]),
     scenario("quick-loans", LOANS, 1, &[Datagrams(LOSSY, &Crash(Owner)), Split(Worker, AllBanks, 4_000)]),
+    scenario("quick-escrows", LADEN, 1, &[SLOW_SAVES, Again(6, &Crash(Putter)), Pause(Putter, 3_000), Crash(Leader), SOME_VOID]),
     scenario("quick-nesting", NESTING, 1, &[RestartApart(2_000), LateSeat(2_000)]),
     scenario("quick-stop-and-notice", mix(Mix::Hoard), 1, &[Stop, Turnover(3), StopAndKill(Leader), StopWithout(Follower)]),
     scenario("quick-bad-tasks", mix(Mix::BadTasks), 1, &[ServiceDown(300), Crash(Leader), Sick(Worker, 6_000), Crash(Worker)]),
@@ -65,6 +67,17 @@ pub const FULL: &[Scenario] = &[
         Calm(3_000), Grow, Calm(15_000), Disk(Leader, Empty), Stop, Calm(6_000), RestartApart(3_000), Calm(6_000),
         Retire(&Crash(Leader)), Calm(6_000), Retire(&Crash(Worker)), Calm(20_000),
     ]),
+    scenario("witnesses-processes", mix(Mix::Witnesses), 1, SERVICE_PROCESSES),
+    scenario("witnesses-network", mix(Mix::Witnesses), 1, SERVICE_NETWORK),
+    scenario("hearings-calm", HEARINGS, 1, &[Calm(45_000)]),
+    scenario("hearings-processes", HEARINGS, 1, SERVICE_PROCESSES),
+    scenario("hearings-network", HEARINGS, 1, SERVICE_NETWORK),
+    scenario("hearings-banks", HEARINGS, 1, &[
+        Calm(5_000), Stop, Calm(5_000), Disk(Leader, Empty), Calm(5_000), StopAndKill(Leader), Calm(5_000),
+        RestartApart(3_000), Calm(5_000), Retire(&Crash(Leader)), Calm(10_000),
+    ]),
+    scenario("warm-processes", WARM, 1, SERVICE_PROCESSES),
+    scenario("warm-network", WARM, 1, SERVICE_NETWORK),
     scenario("service-giants-calm", GIANTS, 1, &[Calm(45_000)]),
     scenario("service-giants-processes", GIANTS, 1, SERVICE_PROCESSES),
     scenario("service-giants-network", GIANTS, 1, SERVICE_NETWORK),
@@ -102,6 +115,14 @@ pub const FULL: &[Scenario] = &[
     scenario("unwell-slow", FLEET, 1, &[Sluggish(Worker, 20_000), Crash(Leader), Sluggish(Third, 20_000)]),
     scenario("unwell-loans", LOANS, 1, &[Datagrams(LOSSY, &Sick(Owner, 10_000)), ServiceDown(300), Sluggish(Worker, 15_000)]),
     scenario("unwell-crashing", Layout { workers: 6, ..SHORT }, 1, &[Crashing(Third, 20_000), Crash(Leader)]),
+    scenario("batches", Layout { workers: 3, ..mix(Mix::Batches) }, 1, &[
+        Calm(6_000), Crash(Worker), Crash(Leader), Pause(Worker, 4_000), Crash(AllWorkers), Calm(5_000),
+        Split(Bank, OtherBanks, 4_000), Stop, Datagrams(LOSSY, &Crash(Worker)), PowerLoss(AllBanks), Calm(6_000),
+    ]),
+    scenario("unwell-liar", Layout { workers: 3, ..mix(Mix::Liars) }, 1, &[
+        Calm(15_000), Crash(Worker), Crash(Leader), Pause(Worker, 4_000), Crash(AllWorkers), Calm(5_000),
+        Split(Bank, OtherBanks, 4_000), Stop, Calm(5_000), Datagrams(LOSSY, &Crash(Worker)), PowerLoss(AllBanks), Calm(6_000),
+    ]),
     scenario("unwell-provers", Layout { load: Load::Rust(Mix::BadProvers), ..PROVERS }, 1, &[
         Sick(Third, 15_000), Crash(Leader), ServiceDown(300), Crash(Worker),
     ]),
@@ -171,6 +192,19 @@ pub const FULL: &[Scenario] = &[
     // The pauses are too short for a fence, or for a circle.
     scenario("lines-pauses", LINES, 2, SHORT_PAUSES),
     scenario("lines-kept-pauses", Layout { load: Load::Rust(Mix::KeptLines), ..LINES }, 2, SHORT_PAUSES),
+    // Every worker is putting all the time. One that is cut off from the banks goes on lending tables that no home will hear of.
+    scenario("lines-kills", KEPT_LINES, 2, &[
+        Again(3, &Crash(Worker)), Split(Worker, AllBanks, 4_000), Kill(Worker), Pause(Worker, 4_000), Vanish(Worker),
+        Datagrams(LOSSY, &Crash(Worker)), Drain(Worker),
+    ]),
+    scenario("lines-full-disks", KEPT_LINES, 1, &[
+        FullDisk(Worker, 3_000), FullDisk(AllWorkers, 8_000), FailingDisk(Worker, 3_000), HungDisk(AllWorkers, 5_000),
+        FullDisk(BankAndWorkers, 4_000),
+    ]),
+    scenario("lines-stop", KEPT_LINES, 1, &[Stop, StopAndKill(Leader), Crash(Worker), StopWithout(Follower), Stop]),
+    scenario("lines-journeys", mix(Mix::LineJourneys), 1, &[
+        Calm(5_000), Again(4, &Crash(Worker)), Split(Worker, AllBanks, 4_000), Crash(Leader), Drain(Worker), Calm(3_000),
+    ]),
     scenario("lines-outage", Layout { load: Load::Rust(Mix::Lines), workers: 2, ..OUTAGE }, 1, &[Calm(3_000), Outage(40_000)]),
     scenario("lines-kept-outage", Layout { load: Load::Rust(Mix::KeptLines), workers: 2, ..OUTAGE }, 1, &[Calm(3_000), Outage(40_000)]),
     scenario("questions", mix(Mix::Questions), 1, &[
@@ -215,7 +249,6 @@ pub const FULL: &[Scenario] = &[
         Drain(Worker), FullDisk(Worker, 3_000), HungDisk(Worker, 3_000),
     ]),
     scenario("escrows-calm", LADEN, 1, &[SLOW_SAVES, Calm(15_000), Escrows { void: 0 }]),
-    scenario("escrows-brief", LADEN, 1, &[SLOW_SAVES, Again(6, &Crash(Putter)), Pause(Putter, 3_000), Crash(Leader), SOME_VOID]),
     scenario("escrows-kills", LADEN, 1, PUTTERS),
     scenario("escrows-searches", mix(Mix::LadenSearches), 1, PUTTERS),
     scenario("escrows-provers", Layout { load: Load::Rust(Mix::LadenProvers), ..PROVERS }, 1, PUTTERS),
@@ -553,6 +586,7 @@ const HOMES_OUTAGE: Layout = Layout { one_home: false, shunned: Some(2), ..OUTAG
 const LOANS: Layout = mix(Mix::Loans);
 const LADEN: Layout = mix(Mix::Laden);
 const LINES: Layout = Layout { workers: 2, ..mix(Mix::Lines) };
+const KEPT_LINES: Layout = mix(Mix::KeptLines);
 const GOALS: Layout = mix(Mix::Goals);
 const BOUNDS: Layout = mix(Mix::Bounds);
 const FOUR_BANKS: Layout = Layout { banks: 4, workers: 2, ..LOANS };
@@ -561,6 +595,9 @@ const JOURNEYS: Layout = mix(Mix::Journeys);
 const NOMADS: Layout = Layout { moving: true, spares: 6, workers: 6, ..mix(Mix::Nomads) };
 const SERVICE: Layout = mix(Mix::Service);
 const GIANTS: Layout = Layout { slots: 16, ..mix(Mix::Giants) };
+const HEARINGS: Layout =
+    Layout { workers: 3, slots: OBSERVED_SLOTS as usize / 6, ..mix(Mix::Hearings) };
+const WARM: Layout = Layout { slots: 4, ..mix(Mix::Warm) };
 const YEAR: i64 = 365 * 24 * 3_600;
 
 const fn mix(mix: Mix) -> Layout {
@@ -578,7 +615,7 @@ const fn scenario(
 
 impl Scenario {
     pub fn needs_python(&self) -> bool {
-        matches!(self.layout.load, Load::Python { .. } | Load::Rust(Mix::Programs))
+        matches!(self.layout.load, Load::Python { .. } | Load::Rust(Mix::Programs | Mix::Warm))
     }
 
     /// Plays the scenario in the working directory. The process must have namespaces of its own.

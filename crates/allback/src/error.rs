@@ -9,6 +9,9 @@ use allback_protocol::limits::{Limit, MAX_NAME_BYTES, MAX_PAYLOAD_BYTES};
 use allback_protocol::wait::Wait;
 use allback_store::{MoveError, StoreError};
 
+/// Any error that a task may end in.
+pub type TaskError = Box<dyn std::error::Error + Send + Sync>;
+
 /// Why a call failed. A task can pass any of these on with `?`.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -32,6 +35,17 @@ pub enum Error {
     /// A task flushed while it was spawning the members of a scope.
     #[error("a scope is flushed whole: flush after it, not inside it")]
     FlushInScope,
+    /// A task of a [rechecked](crate::JobOptions::recheck) job did what no second run could confirm.
+    #[error("a task of a rechecked job cannot {0}, unless it first opts out with `skip_recheck`")]
+    Rechecked(&'static str),
+    /// A copy of a rechecked job has unchecked runs of these hosts. See [`resume_trusting`](crate::Client::resume_trusting).
+    #[error(
+        "this copy cannot know whether a host has been found to compute wrongly since it was made, and runs of these \
+         count in it unchecked: {}. If none of them has, resume it with `--trust-unchecked`, `trust_unchecked=True` \
+         or `resume_trusting`. Otherwise use an earlier copy, or submit the job anew",
+        .0.join(", ")
+    )]
+    UncheckedRuns(Vec<String>),
     /// A run flushed further children under a name that it had used. They are still its children, and not flushed.
     #[error("this run has flushed the name {0} already: give each flush a number of its own")]
     FlushNameUsed(u64),
@@ -63,6 +77,9 @@ pub enum Error {
     /// No copy was made of a job. Unless it has ended, it goes on.
     #[error("the job was not suspended: {0}")]
     NotSuspended(String),
+    /// Nothing was recorded of a job.
+    #[error("the job was not traced: {0}")]
+    NotTraced(String),
     /// The job has left this cluster for this place, so what has been read of it here is not all.
     #[error("the job was suspended to {0}: read the rest of it where it is resumed")]
     Suspended(String),
@@ -84,6 +101,12 @@ pub enum Error {
     /// A unique task or a shared goal has a [sticky key](crate::Task::sticky_key).
     #[error("a unique task or a shared goal cannot be sticky: have it spawn a child that is")]
     StickyGoal,
+    /// A task that cannot be sent to [another host](crate::Place::OtherHost) is to go there.
+    #[error(
+        "a first task, a continuation, a checkpoint, a goal, a clean-up or a task with a key cannot be sent to \
+         another host: have it spawn a child that is"
+    )]
+    NotAway,
     /// A task offered NaN, which is neither better nor worse than any bound.
     #[error("a bound cannot be NaN")]
     NotANumber,

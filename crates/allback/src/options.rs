@@ -83,7 +83,7 @@ pub struct WorkerOptions {
     #[arg(long, env = "ALLBACK_STOP_TIMEOUT", value_name = "TIME")]
     #[arg(value_parser = humantime::parse_duration, default_value = "2s")]
     pub stop_timeout: Duration,
-    /// What the status and errors call this worker's machine [default: the host's name]
+    /// The name of this worker's machine, in the status and for tasks that must run on another [default: the host's name]
     #[arg(long, env = "ALLBACK_HOST_LABEL", value_name = "TEXT")]
     pub host_label: Option<String>,
     /// Where it keeps tables.

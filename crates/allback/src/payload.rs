@@ -15,7 +15,7 @@ use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::thread;
 
-use allback_protocol::limits::{Limit, MAX_PAYLOAD_BYTES, MAX_RESULT_LEVELS};
+use allback_protocol::limits::{Limit, MAX_RESULT_LEVELS};
 use allback_protocol::{TableId, codec, origins};
 use allback_worker::{Emitted, Handle, Handles};
 use ciborium::Value;
@@ -27,14 +27,14 @@ use self::lost::Loss;
 use self::readable::Readable;
 use self::sorted::sorted;
 use self::unreadable::Unreadable;
-use crate::shape::{Fit, Layout, layout_of};
+use crate::layout::{Fit, Layout};
+use crate::node::NewTable;
+use crate::shape::{layout_of, type_of};
 use crate::survey::Survey;
-use crate::table::{OpenPassage, for_comparison, with_tables};
-use crate::worker::large_stack;
+use crate::table::{OpenPassage, check_size, for_comparison, with_tables};
+use crate::thread_stacks::large_stack;
 use crate::{DynamicTask, Error, TableRef, Task};
 
-/// What a reference counts for toward the size of a payload.
-const REFERENCE_BYTES: usize = 10;
 /// CBOR's tags for integers beyond 64 bits.
 const BIG_POSITIVE: u64 = 2;
 const BIG_NEGATIVE: u64 = 3;
@@ -120,6 +120,13 @@ pub(crate) fn encode_first_task<T: Task>(task: &T) -> Result<(Vec<u8>, Handles),
         append_origins(&mut payload, &tables);
     }
     Ok((payload, tables))
+}
+
+/// A table that has `task` run when it is freed.
+pub(crate) fn table_with_cleanup<T: Task>(task: &T) -> Result<NewTable, Error> {
+    let (mut payload, mut tables) = (Vec::new(), Handles::new());
+    encode_task(task, &mut payload, &mut tables)?;
+    Ok(NewTable::with_cleanup(type_of(task)?.1, payload, tables))
 }
 
 /// Refuses a task if its run would get another value from `payload`. The encoding never reorders a list or a text,
@@ -349,13 +356,6 @@ fn spell_out_keys(entries: &mut [(Value, Value)]) {
     for (key, _) in entries.iter_mut().filter(|(key, _)| clashes || !key.is_text()) {
         *key = Value::Text(json(key));
     }
-}
-
-#[inline]
-pub(crate) fn check_size(payload: &[u8], tables: &Handles) -> Result<(), Error> {
-    // A payload must still fit once a resume has added its tables' origins.
-    let bytes = payload.len() + (REFERENCE_BYTES * tables.len()).max(origins::bytes(tables.len()));
-    if bytes > MAX_PAYLOAD_BYTES { Err(Error::Oversized(bytes)) } else { Ok(()) }
 }
 
 #[cold]

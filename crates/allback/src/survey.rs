@@ -40,12 +40,19 @@ pub(crate) struct Survey {
 impl Survey {
     /// Gives nothing if the value's `Serialize` errs.
     pub fn of(value: &impl Serialize) -> Option<Survey> {
-        by_id(|| value.serialize(Surveyor { depth: 0, is_loose: false }).ok())
+        by_id(|| {
+            value.serialize(Surveyor { depth: 0, is_loose: false, has_loose_maps: false }).ok()
+        })
     }
 
     /// The same, but order counts in no list, map or text, since any may be a copy of a hash table.
     pub fn in_any_order(value: &impl Serialize) -> Option<Survey> {
-        by_id(|| value.serialize(Surveyor { depth: 0, is_loose: true }).ok())
+        by_id(|| value.serialize(Surveyor { depth: 0, is_loose: true, has_loose_maps: true }).ok())
+    }
+
+    /// The same, but order counts in lists and texts. Other languages write a map's entries in any order.
+    pub fn with_maps_in_any_order(value: &impl Serialize) -> Option<Survey> {
+        by_id(|| value.serialize(Surveyor { depth: 0, is_loose: false, has_loose_maps: true }).ok())
     }
 
     #[inline]
@@ -114,6 +121,7 @@ const fn mix(first: u64, second: u64) -> u64 {
 struct Surveyor {
     depth: u32,
     is_loose: bool,
+    has_loose_maps: bool,
 }
 
 impl Surveyor {
@@ -355,7 +363,7 @@ impl SerializeMap for Parts {
     }
 
     fn end(self) -> Result<Survey, Error> {
-        self.finish_collection(false)
+        self.finish_collection(self.surveyor.has_loose_maps)
     }
 }
 

@@ -4,11 +4,14 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fmt;
 
-use allback_protocol::TableId;
+use allback_protocol::limits::MAX_PAYLOAD_BYTES;
 use allback_protocol::nesting::Extent;
+use allback_protocol::{TableId, origins};
 use allback_worker::{Handle, Handles, LEAST_EARLY_BYTES};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+
+use crate::Error;
 
 /// A reference to a table: immutable bytes, saved in the cluster.
 ///
@@ -43,8 +46,8 @@ impl TableRef {
 
     /// Refuses references that are too many for one table, before its bytes are given away.
     #[doc(hidden)]
-    pub fn check_count(references: &[TableRef]) -> Result<(), crate::Error> {
-        crate::payload::check_size(&[], &references.iter().map(|it| it.handle.clone()).collect())
+    pub fn check_count(references: &[TableRef]) -> Result<(), Error> {
+        check_size(&[], &references.iter().map(|it| it.handle.clone()).collect())
     }
 
     /// The table's id. It is no other table's in any cluster, and a [resume](crate::Client::resume) keeps it, so it can
@@ -67,6 +70,16 @@ impl TableRef {
     pub fn is_empty(&self) -> bool {
         self.len == 0
     }
+}
+
+/// What a reference counts for toward the size of a payload.
+const REFERENCE_BYTES: usize = 10;
+
+#[inline]
+pub(crate) fn check_size(payload: &[u8], tables: &Handles) -> Result<(), Error> {
+    // A payload must still fit once a resume has added its tables' origins.
+    let bytes = payload.len() + (REFERENCE_BYTES * tables.len()).max(origins::bytes(tables.len()));
+    if bytes > MAX_PAYLOAD_BYTES { Err(Error::Oversized(bytes)) } else { Ok(()) }
 }
 
 /// What stands for a reference inside a payload. The handles travel beside it, where the runtime

@@ -1,19 +1,29 @@
-//! A bank, without sockets, threads or clocks.
+//! A bank's replicated state machine, without sockets, threads or clocks.
 //!
-//! The [`Bank`] is the replicated state machine: every replica applies the same log entries to it
-//! and gets the same state. The [`Server`] stands in front of it. On the leader it turns frames and
-//! the passing of time into log entries, and what the bank has applied into frames. Nothing that a
-//! server knows needs to survive, so no promise rests on it.
+//! Every replica applies the same log entries to its [`Bank`], and gets the same state. An entry is a run of
+//! [`Command`]s, and nothing else changes the state. The crate `allback-server` stands in front of the bank: it
+//! reads the state through methods, and decides which commands go into the log.
 
 mod bank;
 mod command;
-mod server;
 
-pub use bank::blobs::MissingBlob;
-pub use bank::checksum::Disagreement;
-pub use bank::{Bank, Halt, portable};
-pub use command::Rules;
-pub use server::{BadSnapshot, Inquiry, Role, Server, ServerConfig, Settings};
+pub use bank::dispatch::census::waiting_tasks;
+pub use bank::exchange::channel::{BUSY_BYTES, Channel};
+pub use bank::exchange::directory::Directory;
+pub use bank::explain::QUICK_ITEMS;
+pub use bank::homes::check as check_home;
+pub use bank::lifecycle::rewind::{needs, tables_of};
+pub use bank::queue::queues::Vacancy;
+pub use bank::queue::ready_queue::ReadyQueue;
+pub use bank::rules::Rules;
+pub use bank::storage::blobs::MissingBlob;
+pub use bank::storage::checksum::Disagreement;
+pub use bank::storage::usage::Usage;
+pub use bank::tasks::unfinished::changes as unfinished_changes;
+pub use bank::workers::identities::Identity;
+pub use bank::workers::vetting::read_commit;
+pub use bank::{Bank, Effect, Halt, portable};
+pub use command::{Command, Shortage};
 
 /// A hash of the sources of this crate, and of all that its state machine is made of.
 pub const SOURCE_HASH: u64 = include!(concat!(env!("OUT_DIR"), "/source_hash"))

@@ -65,6 +65,8 @@ enum Command {
     Wait(job::WaitArgs),
     /// Wait for a job's verdict, and write its results and all their tables to a folder
     Get(commands::get::Args),
+    /// Print a job's verdict, digests of what it ran and gave, and the hosts whose runs counted
+    Report(commands::report::Args),
     /// Print what a job's tasks have printed, and their errors, from every worker
     Logs(job::LogsArgs),
     /// Change a job's weight or deadline
@@ -83,8 +85,10 @@ enum Command {
     Status(cluster::StatusArgs),
     /// Show who joined and was fenced, what was reclaimed and freed, and verdicts
     Events(cluster::EventsArgs),
-    /// Show who keeps a job from being done, or a table from being freed
+    /// Show what limits a job, and who keeps it from being done or a table from being freed
     Explain(explain::Args),
+    /// Record a job's runs and waits on some workers, for a trace viewer
+    Trace(commands::trace::Args),
     /// Have a machine's workers and replicas hand over their tasks, tables and seats, and exit
     Drain(commands::drain::Args),
     /// Succeed only if a machine's workers have joined, and its replicas are healthy
@@ -148,7 +152,9 @@ fn run(command: Command, out: Output, logging: &LogOptions) -> Result<Exit> {
         Command::Delete(name) => job::delete(name, out),
         Command::Status(args) => cluster::status(args, out),
         Command::Events(args) => cluster::events(args, out),
+        Command::Report(args) => commands::report::run(args, out),
         Command::Explain(args) => explain::run(args, out),
+        Command::Trace(args) => commands::trace::run(args, out),
         Command::Ready(args) => commands::ready::run(args, out),
         Command::Drain(args) => commands::drain::run(args, out),
         Command::Retire(args) => removal::retire(args, out),

@@ -139,7 +139,7 @@ function drawJobs() {
   drawLogs(chosen);
 }
 
-function drawFigures({ counters, counters_in_all, bounds, slot_ms }) {
+function drawFigures({ counters, counters_in_all, bounds, slot_ms, slots, bottleneck }) {
   const list = (id, title, note, rows, none) => {
     const body = rows.length ? el("div.rows", rows) : el("p.quiet", none);
     return Object.assign(el("div", el("h3", title, " ", el("small", note)), body), { id });
@@ -150,12 +150,20 @@ function drawFigures({ counters, counters_in_all, bounds, slot_ms }) {
   const all = sum(times, ([, ms]) => ms);
   const time = ([task, ms]) => row(task, meter(ms / all), el("b.number", `${exact((100 * ms) / all)}%`), el("small.number", elapsed(ms)));
   const more = counters_in_all - counters.length;
+  const parts = Object.entries((bottleneck ? slots?.now : slots?.seconds) ?? {}).filter(([, part]) => part > 0);
+  const whole = sum(parts, ([, part]) => part);
+  const amount = (part) => (bottleneck ? `${part.toFixed(1)} slots` : elapsed(1000 * part));
+  const use = ([name, part]) => row(name.replaceAll("_", " "), meter(part / whole), el("b.number", `${exact((100 * part) / whole)}%`), el("small.number", amount(part)));
+  const uses = parts.sort(([, a], [, b]) => b - a).map(use);
+  const awaited = slots?.table && row(`most awaited: table ${slots.table}`, el("small.number", `${slots.table_slots.toFixed(1)} slots`));
   redraw(
     "#figures",
     ".rows",
+    el("p.bottleneck", bottleneck),
+    list("slots", "What the slots do", bottleneck ? "in the last ten seconds" : "in all", awaited ? [...uses, awaited] : uses, "Not measured."),
     list("counters", "Counters", more ? `${exact(more)} more are not shown` : "", counters.map(figure), "None."),
     list("bounds", "Bounds", "", bounds.map(figure), "None."),
-    list("types", "Time by task type", "in slots, sampled", times.map(time), "No task has been seen running."),
+    list("types", "Time by task type", "with their waits, sampled", times.map(time), "No task has been seen running."),
   );
 }
 

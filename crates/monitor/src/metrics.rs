@@ -140,8 +140,30 @@ impl Collector for Metrics {
             let mut series = costs.encode_family(&labels)?;
             series.encode_counter::<[(&str, &str); 0], _, u64>(&job.slot_seconds, None)?;
         }
-        Ok(())
+        slot_time(encoder, sample)
     }
+}
+
+/// A part that has always been zero has no series. A table is no label, since each would make a new one.
+fn slot_time(encoder: &mut DescriptorEncoder, sample: &Sample) -> fmt::Result {
+    let jobs = || sample.running().filter_map(|job| Some((&job.name, job.slots.as_deref()?)));
+    let help = "How many slots do each thing, as a job sees it";
+    let mut gauge = encoder.encode_descriptor("job_slots", help, None, Gauge)?;
+    for (name, time) in jobs() {
+        for ((part, now), (_, seconds)) in time.now.parts().into_iter().zip(time.seconds.parts()) {
+            if now + seconds > 0.0 {
+                let labels = [("name", name.clone()), ("use", part.into())];
+                gauge.encode_family(&labels)?.encode_gauge(&now)?;
+            }
+        }
+    }
+    let help = "How many of a job's slots wait for the table that it waits for most";
+    let mut gauge = encoder.encode_descriptor("job_table_slots", help, None, Gauge)?;
+    for (name, time) in jobs().filter(|(_, time)| time.table.is_some()) {
+        gauge.encode_family(&[("name", name.clone())])?.encode_gauge(&time.table_slots)?;
+    }
+    let ready = jobs().map(|(name, time)| (name.clone(), time.ready_tasks));
+    family(encoder, (Gauge, "job_tasks_ready", "Tasks that lack only a slot"), "name", ready)
 }
 
 fn family(

@@ -3,7 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use allback::status::{Explanation, Fence, JobStatus, Line, Verdict, Wait, WorkerStatus};
+use allback::status::{
+    Bottleneck, Explanation, Fence, JobStatus, Line, Verdict, Wait, WorkerStatus,
+};
 use serde_json::{Value, json};
 
 use crate::history::{Bank, History};
@@ -77,6 +79,12 @@ fn job(status: &JobStatus, history: &History) -> Value {
     // As text, since a browser's numbers have only 53 bits.
     let counters = status.counters.iter().map(|(name, value)| [name.clone(), value.to_string()]);
     let bounds = status.bounds.iter().map(|(name, best)| [name.clone(), best.to_string()]);
+    let name_of = |id| {
+        let mut jobs = history.latest.iter().flat_map(|sample| &sample.jobs);
+        jobs.find(|job| job.id == id).map(|job| job.name.clone())
+    };
+    let waits = Vec::from_iter(history.waits().cloned());
+    let bottleneck = verdict.is_none().then(|| Bottleneck::of(status, &waits, name_of).sentence);
     json!({
         "id": status.id.to_string(),
         "name": status.name,
@@ -86,6 +94,8 @@ fn job(status: &JobStatus, history: &History) -> Value {
         "tally": status.tally,
         "unfinished": status.unfinished,
         "slot_seconds": status.slot_seconds,
+        "slots": status.slots,
+        "bottleneck": bottleneck,
         "results": status.results,
         "elapsed_ms": status.elapsed_ms,
         "counters": Vec::from_iter(counters.take(COUNTERS_SHOWN)),

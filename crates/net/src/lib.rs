@@ -34,5 +34,5 @@ pub use hub::{Hub, catch_up};
 pub use listener::Listener;
 pub use private::make_private;
 pub use security::Security;
-pub use seeds::{Seeds, look_up, read_lists};
+pub use seeds::{Seeds, is_list, look_up, read_lists};
 pub use signpost::{find_credentials, point_to_credentials};

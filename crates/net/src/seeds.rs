@@ -55,11 +55,16 @@ impl Seeds {
     }
 }
 
+/// Whether `seed` names a file, which must be [looked up](look_up) and cannot be dialed.
+pub fn is_list(seed: &str) -> bool {
+    seed.starts_with(LIST)
+}
+
 /// One address for each machine that `seeds` stand for. A seed that stands for none is kept, so that
 /// dialing it gives the reason.
 pub async fn look_up(seeds: &[Address], security: &Security) -> Vec<Address> {
     let mut listed = seeds.to_vec();
-    if seeds.iter().any(|it| it.starts_with(LIST)) {
+    if seeds.iter().any(|it| is_list(it)) {
         listed = tokio::task::spawn_blocking(move || read_lists(&listed)).await.unwrap_or_default();
     }
     let machines = listed.into_iter().map(|seed| machines(seed, security.clone()));

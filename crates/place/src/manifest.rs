@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::names::Name;
 use crate::{Edition, Object, PlaceError, Storage};
 
-pub(crate) const FORMAT: u32 = 3;
+pub(crate) const FORMAT: u32 = 4;
 /// The hash in hex, with a line break on each side.
 const TRAILER_BYTES: usize = 66;
 

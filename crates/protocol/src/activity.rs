@@ -6,6 +6,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::slot_time::Glance;
 use crate::{JobId, WorkerId};
 
 /// The most of one line of output that is kept. An error may have
@@ -25,8 +26,12 @@ pub struct Report {
     pub lines: Vec<Line>,
     /// For how many milliseconds of a slot each job's task types have run.
     pub slot_ms: Vec<(JobId, String, u64)>,
+    /// What its slots have done on average.
+    pub slots: Option<Glance>,
     /// Its longest runs, in place of those that it named before.
     pub long_runs: Option<Vec<LongRun>>,
+    /// What it has recorded of the jobs that are traced.
+    pub recordings: Vec<(JobId, crate::trace::Stretch)>,
     /// How its machine is.
     pub machine: Option<Machine>,
 }

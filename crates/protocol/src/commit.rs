@@ -561,6 +561,9 @@ pub enum Refusal {
         "the task descends from a table that was lost before it was saved, and is spawned anew"
     )]
     Void,
+    /// The tasks that it has already would go on as before.
+    #[error("how much of a job is rechecked can be set only as it is submitted")]
+    OtherRecheck,
 }
 
 #[test]

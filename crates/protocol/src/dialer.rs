@@ -13,7 +13,7 @@ use crate::link::{Address, LinkCommand, LinkEvent, LinkId, Time};
 use crate::message::{FromBank, Hello, ToBank};
 
 /// A link that is this quiet gets a ping.
-const PING: Duration = Duration::from_millis(400);
+pub const PING: Duration = Duration::from_millis(400);
 /// A leader that is this quiet may have been replaced, so the other replicas are asked too.
 const DOUBT: Duration = Duration::from_millis(700);
 /// A link that is this quiet, and not known to be sound, is dialed anew: after a cut, TCP's own backoff takes far too long.
@@ -63,6 +63,8 @@ struct Line {
     sound_for: Duration,
     sent_at: Time,
     pinged_at: Time,
+    /// It is not pinged before this.
+    rests_until: Time,
     verified_at: Time,
     /// The leader has spoken since this link's hello, which is therefore out of date. It is closed at this time,
     /// unless a new hello is called for.
@@ -106,6 +108,23 @@ impl Dialer {
     /// When the leader was last heard, while there is a link to it.
     pub fn heard_at(&self) -> Option<Time> {
         Some(self.leading()?.line()?.heard_at)
+    }
+
+    /// The same, but later by the time for which pings were [put off](Dialer::put_off_ping).
+    pub fn silent_since(&self) -> Option<Time> {
+        let line = self.leading()?.line()?;
+        Some(line.heard_at.max(line.rests_until.saturating_sub(PING)))
+    }
+
+    /// Puts off the next ping `until` then, but to no more than `longest` after the last one. Nothing is put off while
+    /// the leader has anything to answer.
+    pub fn put_off_ping(&mut self, until: Time, longest: Duration, now: Time) {
+        let Some(line) = self.leader.and_then(|link| self.line(link)) else { return };
+        let is_answered = line.sent_at <= line.pinged_at && line.pinged_at <= line.heard_at;
+        if is_answered && now <= line.ping_at() {
+            line.rests_until = until.min(line.pinged_at + longest).max(line.rests_until);
+            line.silent_since = line.silent_since.max(line.rests_until.saturating_sub(PING));
+        }
     }
 
     /// Sends to the leader. Without a link it is lost, as it may be with one.
@@ -335,6 +354,7 @@ impl Line {
             sound_for,
             sent_at,
             pinged_at,
+            rests_until: Time::ZERO,
             verified_at,
             stands_by_until: None,
         }
@@ -346,7 +366,7 @@ impl Line {
 
     /// Each side must hear the other, so silence either way calls for a ping.
     fn ping_at(&self) -> Time {
-        self.heard_at.min(self.sent_at).max(self.pinged_at) + PING
+        (self.heard_at.min(self.sent_at).max(self.pinged_at) + PING).max(self.rests_until)
     }
 
     fn ends_at(&self) -> Time {

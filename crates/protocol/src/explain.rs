@@ -6,6 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::activity::{LONG_RUNS, LongRun};
+use crate::bottleneck::Bottleneck;
 use crate::count::Count;
 use crate::text::one_line;
 use crate::wait::Wait;
@@ -24,6 +25,8 @@ pub struct Explanation {
     pub account: AccountId,
     /// What its home says that it is, if it is open and its home answered.
     pub open_as: Option<AccountKind>,
+    /// What limits it, if it is a job.
+    pub bottleneck: Option<Bottleneck>,
     /// One for each kind of holder that it has.
     pub holdings: Vec<Holding>,
     /// The banks that did not answer in time. They may hold more.
@@ -124,7 +127,17 @@ impl Explanation {
     /// No holders yet.
     pub fn new(account: AccountId) -> Self {
         let (open_as, holdings, unreachable, suspect, long_runs, waits) = Default::default();
-        Explanation { account, open_as, holdings, unreachable, suspect, long_runs, waits }
+        let bottleneck = None;
+        Explanation {
+            account,
+            open_as,
+            bottleneck,
+            holdings,
+            unreachable,
+            suspect,
+            long_runs,
+            waits,
+        }
     }
 
     /// Counts one more holder.
@@ -165,6 +178,7 @@ impl Explanation {
 impl fmt::Display for Explanation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let account = self.account;
+        self.bottleneck.iter().try_for_each(|it| writeln!(f, "{}", one_line(&it.sentence)))?;
         match self.open_as {
             Some(AccountKind::Job) => write!(f, "job {account} has no verdict yet"),
             Some(AccountKind::Scope) => write!(f, "scope {account} is not done yet"),

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bound::Bound;
 use crate::fleet::Member;
+use crate::host::Hosts;
 use crate::kind::TaskTypes;
 use crate::loan::Epoch;
 use crate::size::Sizes;
@@ -36,6 +37,8 @@ pub enum Fact {
     Bounds(JobId, Vec<Bound>),
     /// How large the bank's workers are.
     Sizes(Sizes),
+    /// Which hosts they are on.
+    Hosts(Hosts),
 }
 
 /// What a [`Fact`] is about. It replaces any earlier one with the same subject.
@@ -47,6 +50,7 @@ pub enum Subject {
     Types,
     Bounds(JobId),
     Sizes,
+    Hosts,
 }
 
 /// A page of what has changed in one bank's feed.
@@ -83,6 +87,7 @@ impl Fact {
             Fact::Disk(worker, ..) => Subject::Disk(worker),
             Fact::Types(_) => Subject::Types,
             Fact::Sizes(_) => Subject::Sizes,
+            Fact::Hosts(_) => Subject::Hosts,
             Fact::Bounds(job, _) => Subject::Bounds(job),
         }
     }

@@ -41,6 +41,8 @@ pub enum ToBank<'a> {
         /// Its bytes, which go into the log as they are.
         #[serde(with = "serde_bytes")]
         commit: &'a [u8],
+        /// It can wait until so long after the bank's last log entry, and so share the next with more others.
+        patience_us: u32,
     },
     /// A worker has read so many more bytes of deliveries, which makes room for others.
     Read(u32),
@@ -131,6 +133,10 @@ pub enum ToBank<'a> {
     Piece(#[serde(with = "serde_bytes")] &'a [u8]),
     /// How many slots a worker keeps for light jobs.
     Kept(crate::reserve::Kept),
+    /// What another bank's slots do, for the jobs whose home this is.
+    Glance(crate::slot_time::Glance),
+    /// From the first bank: those that are late with an answer to it, in place of its last such list.
+    Overdue(#[serde(deserialize_with = "codec::at_most::<MAX_LISTED, _, _>")] Vec<BankId>),
 }
 
 /// What a bank sends to a caller.
@@ -173,6 +179,8 @@ pub enum FromBank<'a> {
         idle: Idleness,
         /// The size at which the worker's [windows](crate::window) begin.
         room: u32,
+        /// Whether the bank is so near its limit on tasks' references that it may refuse a table with some.
+        is_crowded: bool,
         /// One for each of the commit's requests.
         replies: Vec<Reply>,
     },
@@ -233,7 +241,7 @@ pub enum FromBank<'a> {
     /// This bank takes batches. Until it has said so on a link, it may be in doubt, and is given no work.
     Trading,
     /// That bank has fewer workers: go there, if that loses no work and the operator named no bank.
-    MoveTo(BankId),
+    MoveTo(BankInfo),
     /// A revoked node may know the worker's secret: let the running tasks finish, leave, and join anew.
     Rejoin,
     /// The jobs whose windows are not as usual. Each link begins with none.
@@ -266,6 +274,8 @@ pub enum FromBank<'a> {
         /// At most so many.
         runs: u32,
     },
+    /// Record this job's runs and waits for [a while](crate::trace::LEASE).
+    Trace(JobId),
 }
 
 /// Who is calling, and whom they expect.
@@ -472,7 +482,7 @@ pub enum Query {
     Referral {
         /// The bank that its operator named.
         wish: Option<BankId>,
-        /// Its disk. Without a wish, it goes back to where that was last seen.
+        /// Its disk. Without a wish, it goes back to where that was last seen, unless that bank is crowded.
         disk: Option<DiskId>,
     },
     /// The only one that changes the state. It is harmless to repeat, and [needs no identity](Request::needs_identity).
@@ -590,6 +600,19 @@ pub enum Query {
         /// The page's number.
         page: u64,
     },
+    /// What a job's home has for its report.
+    Evidence(JobId),
+    /// Has some workers record a job for [a while](crate::trace::LEASE), and asks what they have recorded.
+    Trace {
+        /// Which job.
+        job: JobId,
+        /// At most so many workers. With none, the reader says that it has finished.
+        workers: u32,
+        /// How far that has been read.
+        after: Cursor,
+    },
+    /// Which of the bank's workers and clients have a link to its leader, and have been heard on it lately.
+    Present,
 }
 
 /// The answer to a [`Query`].
@@ -645,4 +668,10 @@ pub enum Answer {
     Refused(Refusal),
     /// A page of a cut.
     Page(Page),
+    /// What a job's home has for its report.
+    Evidence(Box<crate::evidence::Evidence>),
+    /// What has been recorded, unless too many other jobs are traced.
+    Trace(Option<crate::trace::Recorded>),
+    /// The identities that are heard.
+    Present(Vec<WorkerId>),
 }

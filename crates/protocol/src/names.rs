@@ -112,6 +112,7 @@ impl Query {
             | Best { job, .. }
             | Lemmas { job, .. }
             | Query::TablesOf(job, _)
+            | Query::Evidence(job)
             | Lemma(job, _) => Some(Matter::Jobs(job.home())),
             _ => None,
         }

@@ -22,7 +22,7 @@ impl Role {
     /// Whether it may send a frame of this size. That is told without decoding it.
     pub fn may_send_frame(self, frame: &[u8]) -> bool {
         let is_commit = || {
-            let empty = codec::encode(&ToBank::Commit { seq: 0, commit: &[] });
+            let empty = codec::encode(&ToBank::Commit { seq: 0, commit: &[], patience_us: 0 });
             frame.first() == empty.first()
         };
         self.is_trusted() || frame.len() <= MAX_CALLER_MESSAGE_BYTES || is_commit()

@@ -1,5 +1,6 @@
-//! Whose a job is, what it weighs, and by when it must be done.
+//! Whose a job is, what it weighs, by when it must be done, and how much of it is rechecked.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
@@ -9,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::commit::Refusal;
 use crate::goal::GoalKey;
 use crate::limits::MAX_NAME_BYTES;
+use crate::recheck::Fraction;
 
 /// The end of the year 9999. A later deadline could not be shown as a date.
 const LAST_UNIX_MS: u64 = 253_402_300_799_000;
@@ -20,6 +22,7 @@ pub struct JobOptions {
     owner: Option<String>,
     weight: Option<Weight>,
     deadline: Option<Deadline>,
+    recheck: Option<Fraction>,
     /// The owner of a new job, if none is named.
     default_owner: String,
     /// Whether a job that is submitted or resumed is going to be backed up.
@@ -58,6 +61,10 @@ pub struct JobSettings {
     pub weight: Weight,
     /// When it fails unless it is done, by the clock of its home's leader.
     pub deadline_unix_ms: Option<u64>,
+    /// The part of its tasks that a second host must confirm.
+    pub recheck: Fraction,
+    /// The hosts that have been outvoted in that, and get no more of its tasks.
+    pub barred: BTreeSet<String>,
     /// How often these have changed.
     pub updates: u64,
 }
@@ -68,13 +75,19 @@ pub struct JobSettings {
 )]
 pub struct OwnerKey(u64);
 
-/// All that a scheduler must know of a job, to give it its fair part of the slots.
+/// All that a scheduler must know of a job, to give it its fair part of the slots, and a worker to recheck it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stake {
     /// Slots are shared among owners first.
     pub owner: OwnerKey,
     /// As in [`JobSettings::weight`].
     pub weight: Weight,
+    /// As in [`JobSettings::recheck`].
+    #[serde(default)]
+    pub recheck: Fraction,
+    /// Whether the host of the worker that is told so is [barred](JobSettings::barred).
+    #[serde(default)]
+    pub is_barred: bool,
 }
 
 impl JobOptions {
@@ -98,10 +111,25 @@ impl JobOptions {
         JobOptions { deadline: Some(deadline), ..self }
     }
 
+    /// Says that its tasks are repeatable. This `fraction` of them, drawn at random, counts only once another host
+    /// has had the same effects, and so waits while there is no other. Neither an update nor a resume can change that.
+    ///
+    /// If two runs differ, a third host decides, and the loser is barred from the job. The job fails if any run of that
+    /// host has counted unchecked, or if all three differ.
+    pub fn recheck(self, fraction: Fraction) -> Self {
+        JobOptions { recheck: Some(fraction), ..self }
+    }
+
     /// Fills in the owner that a client's environment names, and the name of its credential.
     #[doc(hidden)]
     pub fn of_client(self, owner: Option<String>, credential: &str) -> Self {
         JobOptions { owner: self.owner.or(owner), default_owner: credential.into(), ..self }
+    }
+
+    /// Whose a job is that is submitted with them.
+    #[doc(hidden)]
+    pub fn owner_of_new_job(&self) -> &str {
+        self.owner.as_ref().unwrap_or(&self.default_owner)
     }
 
     /// Whether they name no other owner than this.
@@ -109,17 +137,26 @@ impl JobOptions {
     pub fn fit_owner(&self, owner: &str) -> bool {
         self.owner.as_ref().is_none_or(|named| named == owner)
     }
+
+    /// Whether they ask for nothing that a job with these `settings` lacks and cannot be given.
+    #[doc(hidden)]
+    pub fn fit(&self, settings: &JobSettings) -> bool {
+        self.fit_owner(&settings.owner) && self.recheck.is_none_or(|it| it == settings.recheck)
+    }
 }
 
 impl JobSettings {
     /// Those of a job that is submitted at `unix_ms`.
     pub fn new(options: &JobOptions, unix_ms: u64) -> Result<JobSettings, Refusal> {
-        let owner = options.default_owner.clone();
-        JobSettings { owner, ..JobSettings::default() }.with(options, unix_ms)
+        let (owner, recheck) = (options.default_owner.clone(), options.recheck.unwrap_or_default());
+        JobSettings { owner, recheck, ..JobSettings::default() }.with(options, unix_ms)
     }
 
     /// These, but for what `options` set at `unix_ms`.
     pub fn with(mut self, options: &JobOptions, unix_ms: u64) -> Result<JobSettings, Refusal> {
+        if options.recheck.is_some_and(|it| it != self.recheck) {
+            return Err(Refusal::OtherRecheck);
+        }
         self.owner = options.owner.clone().unwrap_or(self.owner);
         self.weight = options.weight.unwrap_or(self.weight);
         let deadline = match options.deadline {
@@ -134,7 +171,13 @@ impl JobSettings {
 
     /// Its claim on slots.
     pub fn stake(&self) -> Stake {
-        Stake { owner: OwnerKey::of(&self.owner), weight: self.weight }
+        let JobSettings { weight, recheck, .. } = *self;
+        Stake { owner: OwnerKey::of(&self.owner), weight, recheck, is_barred: false }
+    }
+
+    /// Whether any of its tasks are rechecked.
+    pub fn is_rechecked(&self) -> bool {
+        self.recheck != Fraction::NONE
     }
 }
 

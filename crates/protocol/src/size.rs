@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::TaskId;
 use crate::count::Count;
+use crate::host::Shunned;
 use crate::kind::Kind;
 
 /// What a worker has, or the least that one must have to run a task.
@@ -92,11 +93,14 @@ pub struct Class {
     pub kind: Kind,
     /// If they are large, the least that their worker must have.
     pub size: Option<Size>,
+    /// The hosts that their worker must not be on.
+    #[serde(default)]
+    pub shunned: Shunned,
 }
 
 impl From<Kind> for Class {
     fn from(kind: Kind) -> Class {
-        Class { kind: kind.without_results(), size: None }
+        Class { kind: kind.without_results(), size: None, shunned: Shunned::default() }
     }
 }
 

@@ -157,6 +157,10 @@ pub enum Blame {
     Leftovers,
     /// The task has made more of something than any run may.
     Limit,
+    /// The task is [rechecked](crate::recheck), and no other host has had the effects of this run yet.
+    Witness(crate::recheck::Testimony),
+    /// The worker's host has been outvoted in the task's job, and has not run it.
+    Barred,
 }
 
 /// A sort of task that a worker is kept from, but for a trial now and then.

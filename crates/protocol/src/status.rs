@@ -6,6 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 pub use crate::activity::{Activity, Line, LongRun, Machine};
+pub use crate::bottleneck::{Bottleneck, BottleneckKind};
 use crate::bound::Score;
 use crate::count::Count;
 pub use crate::explain::{AccountKind, Explanation, Holder, HolderKind, Holding, Suspect};
@@ -13,6 +14,7 @@ pub use crate::kind::Unmatched;
 use crate::link::Address;
 pub use crate::membership::Removal;
 pub use crate::settings::JobSettings;
+pub use crate::slot_time::{SlotTime, SlotUse};
 pub use crate::standing::{Bar, Flaw};
 use crate::tables::{DiskId, Usage};
 pub use crate::task::Tally;
@@ -78,6 +80,9 @@ pub struct JobStatus {
     ///
     /// Runs that were cancelled add to it until they return, which may be after the verdict.
     pub slot_seconds: f64,
+    /// Where the slots' time goes, once the job has run for a few seconds.
+    #[serde(default)]
+    pub slots: Option<Box<SlotTime>>,
     /// How many of its tasks run or wait, as of about a second ago. It is 0 only once there is a verdict.
     pub unfinished: u64,
     /// The runtime's counts.
@@ -96,6 +101,8 @@ pub struct JobStatus {
     pub rewinds: u64,
     /// Present once a client has begun to back it up. Its `results` are then 0 until its verdict.
     pub protection: Option<Protection>,
+    /// What has come of rechecking it, if it was submitted with that.
+    pub rechecked: Option<crate::recheck::Rechecked>,
 }
 
 /// How a job stands with its backups.
@@ -475,6 +482,15 @@ pub enum EventKind {
         /// How it ended.
         verdict: Verdict,
     },
+    /// A host has differed from two others on a task that is rechecked, and gets no more of that job's.
+    Outvoted {
+        /// The job.
+        job: JobId,
+        /// The name that it was submitted under.
+        name: String,
+        /// The host.
+        host: String,
+    },
 }
 
 impl fmt::Display for Verdict {
@@ -504,6 +520,9 @@ impl fmt::Display for Event {
             EventKind::CleanupFailed { error } => write!(f, "clean-up failed: {error}"),
             EventKind::Removal { bank, stage } => write!(f, "bank {bank} {stage}"),
             EventKind::Verdict { name, verdict, .. } => write!(f, "job {name}: {verdict}"),
+            EventKind::Outvoted { name, host, .. } => {
+                write!(f, "job {name}: the host {host} has computed wrongly, and is barred from it")
+            }
         }
     }
 }

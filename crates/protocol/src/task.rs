@@ -6,8 +6,10 @@ use smallvec::SmallVec;
 use crate::bound::Bound;
 pub use crate::counters::{Counter, Counters};
 use crate::goal::GoalKey;
+use crate::host::HostId;
 pub use crate::kind::Kind;
 use crate::mark::Mark;
+use crate::recheck::{Findings, Witness};
 use crate::scope::Role;
 use crate::size::Needs;
 use crate::{AccountId, EscrowId, JobId, ScopeId, TableId, WorkerId};
@@ -45,6 +47,8 @@ pub struct Label {
 ///
 /// Nothing else tells a long line from a wide subtree beside it, until it has become the deeper of the two.
 /// The number is the path from the job's first task, in binary, behind a leading 1.
+///
+/// Its top bit says that the job is [rechecked](crate::recheck). Every task must carry that, and a label has no other room.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Family(u8);
 
@@ -53,12 +57,25 @@ impl Family {
     pub const FIRST: Family = Family(1);
     /// Every [index](Family::index) is less.
     pub const INDEXES: usize = 32;
+    const IS_RECHECKED: u8 = 0x80;
+
+    /// That of a job's first task.
+    pub fn first(is_rechecked: bool) -> Family {
+        Family(Family::FIRST.0 | if is_rechecked { Family::IS_RECHECKED } else { 0 })
+    }
+
+    /// Whether its job is.
+    #[inline]
+    pub fn is_rechecked(self) -> bool {
+        self.0 & Family::IS_RECHECKED != 0
+    }
 
     /// The family of the `nth` of so many `children`, whose parent has this one.
     pub fn of_child(self, nth: usize, children: usize) -> Family {
-        let room = self.0.leading_zeros().saturating_sub(3);
+        let (path, flag) = (self.0 & !Family::IS_RECHECKED, self.0 & Family::IS_RECHECKED);
+        let room = path.leading_zeros().saturating_sub(3);
         let bits = children.next_power_of_two().ilog2().min(room);
-        Family(self.0 << bits | ((nth << bits) / children) as u8)
+        Family(flag | path << bits | ((nth << bits) / children) as u8)
     }
 
     /// Its place in an array.
@@ -128,7 +145,7 @@ impl Label {
 /// The job or scope that a report is for, and the escrow in which it waits first.
 pub type Route = (AccountId, Option<EscrowId>);
 
-/// Where a task should run. It is a wish: if that worker is gone or swamped, another runs it.
+/// Where a task should run. But for `OtherHost` it is a wish: if that worker is gone or swamped, another runs it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Place {
     /// On its parent's worker, unless others are short of work.
@@ -163,6 +180,11 @@ pub enum Place {
     /// On the worker that has this key, however much waits there.
     #[doc(hidden)]
     Sticky(StickyKey),
+    /// Never on the host of the run that spawns it, whatever fails. While no other host has a worker for it, it waits, and the status says so.
+    OtherHost,
+    /// What `OtherHost` becomes as the task is spawned. Only that worker knows the host: the run may be on loan.
+    #[doc(hidden)]
+    NotOn(HostId),
 }
 
 /// A hash of a sticky task's key. Keys that have the same one merely share a worker.
@@ -177,11 +199,12 @@ impl StickyKey {
 }
 
 impl Place {
-    /// The place of a task that is sticky as well. A goal cannot be.
+    /// The place of a task that is sticky as well. A goal cannot be, nor a task that must leave its host.
     #[doc(hidden)]
     pub fn stuck_to(self, key: StickyKey) -> Option<Place> {
         match self {
             Place::After(members) => Some(Place::After(Members { sticky: Some(key), ..members })),
+            Place::OtherHost | Place::NotOn(_) => None,
             _ => (!self.is_goal()).then_some(Place::Sticky(key)),
         }
     }
@@ -296,6 +319,8 @@ pub struct Delivery<'a> {
     pub keeps_failing: bool,
     /// Whether its run must open no [escrow](crate::escrow), and so wait for its tables to be saved.
     pub puts_wait: bool,
+    /// Its earlier runs that this one can agree with, if it is [rechecked](crate::recheck).
+    pub witnesses: Vec<Witness>,
     /// The serial number under which the worker has [claimed](crate::loan::Claim) it, if it has.
     pub claim: Option<u64>,
     /// The tables of which it holds a share.
@@ -335,6 +360,7 @@ impl From<Label> for Delivery<'_> {
             flushed_as,
             keeps_failing: false,
             puts_wait: false,
+            witnesses: Vec::new(),
             claim,
             tables,
             payload,
@@ -395,6 +421,8 @@ pub struct Report {
     pub marks: Mark,
     /// The runtime's counts.
     pub tally: Tally,
+    /// How many of the finished tasks have run on which borrowers. The rest ran on the worker that commits this.
+    pub borrowers: Vec<(WorkerId, u64)>,
     /// The user's counts.
     pub counters: Counters,
     /// The results.
@@ -403,6 +431,8 @@ pub struct Report {
     pub cancels: Option<usize>,
     /// Where the results of all that cancelled it are, in order.
     pub of_cancellers: Vec<std::ops::Range<usize>>,
+    /// For a job that is [rechecked](crate::recheck).
+    pub findings: Option<Box<Findings>>,
 }
 
 impl Report {
@@ -414,7 +444,33 @@ impl Report {
     /// The same, for any route.
     pub fn along((account, escrow): Route) -> Report {
         let (marks, tally, counters, outputs, of_cancellers) = Default::default();
-        Report { account, escrow, marks, tally, counters, outputs, cancels: None, of_cancellers }
+        let (borrowers, cancels, findings) = Default::default();
+        Report {
+            account,
+            escrow,
+            marks,
+            tally,
+            borrowers,
+            counters,
+            outputs,
+            cancels,
+            of_cancellers,
+            findings,
+        }
+    }
+
+    /// How many of the finished tasks have run on the worker that has this report.
+    pub fn own_runs(&self) -> u64 {
+        self.borrowers.iter().fold(self.tally.finished, |left, it| left.saturating_sub(it.1))
+    }
+
+    /// Notes that so many of the finished tasks have run on a `borrower`.
+    pub fn add_borrower(&mut self, borrower: WorkerId, runs: u64) {
+        match self.borrowers.binary_search_by_key(&borrower, |it| it.0) {
+            Ok(at) => self.borrowers[at].1 = self.borrowers[at].1.saturating_add(runs),
+            Err(_) if runs == 0 => {}
+            Err(at) => self.borrowers.insert(at, (borrower, runs)),
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! What waits for an operator, and the command that ends the wait.
 //!
 //! `status`, `explain` and the status page show every [`Wait`] alike. To add one, add a [`Need`],
-//! and report it from `bank/src/server/waits.rs`.
+//! and report it from `server/src/waits.rs`.
 
 use std::fmt;
 
@@ -104,6 +104,15 @@ pub enum Need {
         /// What a worker must have.
         size: Size,
     },
+    /// The only workers that could run these tasks are on hosts that they must keep away from.
+    OtherHost {
+        /// The name of their type.
+        name: String,
+        /// How many tasks wait.
+        tasks: u64,
+        /// Those of the hosts that have a worker in this bank.
+        hosts: Vec<String>,
+    },
     /// Tasks were given up, and are parked.
     Retry {
         /// How many.
@@ -169,6 +178,7 @@ impl Wait {
             Need::AnyWorker => "any_worker",
             Need::Worker(_) => "worker",
             Need::LargerWorker { .. } => "larger_worker",
+            Need::OtherHost { .. } => "other_host",
             Need::Unhindered { .. } => "hindered",
             Need::Retry { .. } => "parked",
             Need::RestOfCopy => "resuming",
@@ -214,6 +224,15 @@ impl Wait {
             Need::LargerWorker { name, tasks, size } => format!(
                 "{} of type `{name}` cannot start: no worker that knows it has {size}",
                 Count(*tasks, "task")
+            ),
+            Need::OtherHost { name, tasks, hosts } => format!(
+                "{} of type `{name}` must run on another host{}, and no other has a worker for that",
+                Count(*tasks, "task"),
+                if hosts.is_empty() {
+                    String::new()
+                } else {
+                    format!(" than {}", hosts.join(" or "))
+                }
             ),
             Need::Unhindered { runs, reason } => format!(
                 "a task{} was stopped {runs} times through no fault of its own, and is being tried \
@@ -373,6 +392,10 @@ impl Wait {
             Need::LargerWorker { .. } => {
                 "start a worker with that many --slots and that much --task-memory, or run \
                  `allback cancel JOB`"
+                    .into()
+            }
+            Need::OtherHost { .. } => {
+                "start a worker on another host (for a trial, one with another --host-label), or run `allback cancel JOB`"
                     .into()
             }
             Need::RestOfCopy => {

@@ -10,7 +10,7 @@ use std::path::Path;
 use quote::ToTokens;
 use syn::visit_mut::{self, VisitMut};
 
-const CRATES: [&str; 10] = [
+const CRATES: [&str; 11] = [
     "bank",
     "catalog",
     "consensus",
@@ -19,6 +19,7 @@ const CRATES: [&str; 10] = [
     "protocol",
     "replica",
     "sched",
+    "server",
     "store",
     "worker",
 ];

@@ -61,8 +61,8 @@ pub(crate) struct Grace<'a> {
     habits: &'a Habits,
     task: &'a str,
     warmth: Warmth,
-    /// A shipped program's process is of no use to another job.
-    is_shipped: bool,
+    /// Whether the process is of no use to another job.
+    serves_one_job: bool,
     began: Instant,
     pid: u32,
     /// How often the run has found `cx.kept` empty. Whoever fills it does so twice: to look, and to store.
@@ -78,6 +78,11 @@ impl Warmth {
     /// That of a process which has just become ready, after this long.
     pub fn new(pid: u32, start: Duration) -> Warmth {
         Warmth { start, largest: Some((Size::of(pid), Instant::now())), ..Warmth::default() }
+    }
+
+    /// How long a new process would take to become like this one.
+    pub fn cost(&self) -> Duration {
+        self.start + self.loading.max(self.keeping)
     }
 
     /// Whether the process has more than ever before. It is to be asked between two runs.
@@ -135,13 +140,13 @@ impl<'a> Grace<'a> {
         habits: &'a Habits,
         task: &'a str,
         process: &mut Process,
-        is_shipped: bool,
+        serves_one_job: bool,
     ) -> Grace<'a> {
         Grace {
             habits,
             task,
             warmth: std::mem::take(&mut process.warmth),
-            is_shipped,
+            serves_one_job,
             began: Instant::now(),
             pid: process.pid(),
             empty_finds: 0,
@@ -166,13 +171,18 @@ impl<'a> Grace<'a> {
         self.abandoned_at.set(Some(since));
         let cost = self.cost_of_replacing(since).clamp(self.cost.get(), LONGEST);
         self.cost.set(cost);
-        if cost <= NEGLIGIBLE || since.elapsed() >= cost || !cx.linger(self.is_shipped) {
+        if cost <= NEGLIGIBLE || since.elapsed() >= cost || !cx.linger(self.serves_one_job) {
             return true;
         }
         let is_granted = self.is_granted.get();
         let is_granted = is_granted.unwrap_or_else(|| self.habits.with(self.task, Habit::grants));
         self.is_granted.set(Some(is_granted));
         !is_granted
+    }
+
+    /// The process has not run the task after all.
+    pub fn withdraw(self) -> Warmth {
+        self.warmth
     }
 
     /// The run has ended, and its process may have been spared.

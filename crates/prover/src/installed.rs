@@ -7,6 +7,7 @@ use std::time::Duration;
 use allback::{Context, DynamicTask, TaskError, Worker, WorkerId};
 use parking_lot::Mutex;
 
+use crate::batch::Member;
 use crate::message::Types;
 use crate::process::{Launch, Process};
 use crate::python::starts::Starts;
@@ -21,13 +22,13 @@ struct Installed {
     /// What the worker has told its bank of.
     types: Types,
     /// Provers between two tasks, each with the identity that it has worked for. A fence voids its references.
-    idle: Mutex<Vec<(Option<WorkerId>, Process)>>,
+    idle: Mutex<Vec<(Option<WorkerId>, Box<Process>)>>,
 }
 
 /// Starts a prover, and gives `worker` its task types. That prover ends with the calling thread.
 pub(crate) fn add(mut worker: Worker, launch: Launch, starts: Starts) -> Result<Worker, Error> {
     Scratch::remove_at_exit();
-    let first = Process::start(&launch, None)?;
+    let first = Box::new(Process::start(&launch, None)?);
     let earlier = first.earlier_types.clone();
     let (types, idle) = (first.types.clone(), Mutex::new(vec![(None, first)]));
     let prover = Arc::new(Installed { launch, starts, types, idle });
@@ -48,18 +49,18 @@ pub(crate) fn add(mut worker: Worker, launch: Launch, starts: Starts) -> Result<
 impl Installed {
     fn run(&self, task: &DynamicTask, cx: &mut Context) -> Result<(), TaskError> {
         let start = |cx: &mut Context| self.start(task, cx).inspect_err(|_| cx.excuse());
-        let (result, idle) =
-            run::in_prover(&self.starts, |cx| self.take_idle(cx), start, task, None, cx);
-        self.idle.lock().extend(idle.map(|process| (Some(cx.worker()), process)));
-        Ok(result?)
+        let put_back = |process, members: &[Member]| {
+            self.idle.lock().push((Some(members[0].cx.worker()), process))
+        };
+        Ok(run::in_prover(&self.starts, |cx| self.take_idle(cx), start, put_back, task, None, cx)?)
     }
 
-    fn take_idle(&self, cx: &Context) -> Option<Process> {
+    fn take_idle(&self, cx: &Context) -> Option<Box<Process>> {
         let mut latest_first = std::iter::from_fn(|| {
             let mut idle = self.idle.lock();
             idle.iter().rposition(|it| it.1.slots == cx.slots()).map(|at| idle.remove(at))
         });
-        let is_fit = |it: &(Option<WorkerId>, Process)| {
+        let is_fit = |it: &(Option<WorkerId>, Box<Process>)| {
             it.1.spent_at.is_none() && it.0.is_none_or(|own| own == cx.worker())
         };
         latest_first.find(is_fit).map(|it| it.1)
@@ -80,7 +81,7 @@ impl Installed {
     }
 
     fn tidy(&self) {
-        let ends = |it: &mut (_, Process)| it.1.is_due_to_end() || it.1.has_exited();
+        let ends = |it: &mut (_, Box<Process>)| it.1.is_due_to_end() || it.1.has_exited();
         let spent = Vec::from_iter(self.idle.lock().extract_if(.., ends));
         drop(spent);
         self.idle.lock().iter_mut().for_each(|(_, process)| _ = process.tidy());

@@ -15,6 +15,7 @@
 //!  saved      their formats in a table, that of each release
 //!  copy       unpacking them on a worker
 //!  host       running tasks there, and removing what is no longer used
+//!  keepsakes  the tables that a process has from earlier jobs
 //!  mending    a new program for a job that runs
 //!  scratch    the folders for that
 //!  watch      noticing that a copy has been changed, or what has stayed behind has been used
@@ -23,6 +24,7 @@
 //!  turns      finding out which task has done so
 //!  installed  the provers that a worker was started with
 //!  run        one task's conversation, turned into calls on its `Context`
+//!  batch      Python tasks that a process gets several of at once
 //!  message    what a prover can say
 //!  python     the same two for Python, through shared memory
 //!  output     how results are stored
@@ -34,6 +36,7 @@
 //! ```
 
 mod archive;
+mod batch;
 mod child;
 mod copy;
 mod family;
@@ -41,6 +44,7 @@ mod gather;
 mod grace;
 mod host;
 mod installed;
+mod keepsakes;
 mod links;
 mod mending;
 mod message;
@@ -174,6 +178,7 @@ pub fn allow_programs(
     ensure_callers_are_known()?;
     let host = Host::start(memory, options)?;
     let run = move |task, cx: &mut Context| {
+        cx.insist_on_slot();
         Ok(host.mended.run(task, cx, |task, earlier, cx| host.run(task, earlier, cx))?)
     };
     Ok(for_provers(worker, options).dynamic_task(DynamicTask::SHIPPED, run))
@@ -301,6 +306,9 @@ pub enum Error {
          or lacks the variables that only a Python client ships"
     )]
     Misfit(String),
+    /// A Python process has not run its task, which wants such a batch.
+    #[error("the task runs only in a batch")]
+    Batched(allback::Batch),
     /// It ended its task with `error`.
     #[error("{0}")]
     Reported(String),

@@ -19,6 +19,9 @@ const SHAPE_MARK: &str = "@=";
 /// What a first task demands whose submitter does not know its shape: one in JSON, or one of an `allback.Program`.
 const ANY_SHAPE: &str = "*";
 
+/// The version under which a first task flushes in a copy that was set apart for its job.
+pub(crate) const APART: u32 = u32::MAX;
+
 /// A pickle may name its protocol twice, and is then read as usual. No pickler does so.
 const OTHER_HASHES: [u8; 2] = *b"\x80\x02";
 
@@ -83,6 +86,7 @@ impl Mended {
 }
 
 /// The programs that a task's ancestors have run in, and then its own.
+#[derive(Clone)]
 pub(crate) struct Lineage {
     pub tables: Vec<TableRef>,
     /// Those of their copies.
@@ -92,6 +96,10 @@ pub(crate) struct Lineage {
     pub prefixes: Vec<Arc<[u8]>>,
     /// How Python was started for the first, unless the task is still in that. The job keeps those hashes of texts.
     pub first_launch: Option<String>,
+    /// Whether the task runs in a process that other jobs may get.
+    pub shares_processes: bool,
+    /// Whether it is a first task that has just been given a copy for its job alone.
+    pub is_set_apart: bool,
 }
 
 impl Lineage {
@@ -111,6 +119,11 @@ impl Lineage {
 /// The name under which a task of a type with this `shape` is spawned.
 pub(crate) fn shaped(name: &str, shape: &str) -> String {
     [name, SHAPE_MARK, shape].concat()
+}
+
+/// Whether a task was submitted, and is neither a child nor the rest after a checkpoint. Only then a digest follows a shape.
+pub(crate) fn is_submitted(task: &DynamicTask) -> bool {
+    task.name.rsplit_once(SHAPE_MARK).is_none_or(|it| it.1.contains(' '))
 }
 
 /// Errs unless a prover with these `types` may read `task`. One that is in its own program demands no shape.
@@ -138,10 +151,11 @@ pub(crate) fn note_other_hashes(task: &mut DynamicTask) {
 pub(crate) fn keep_to_version(
     task: &DynamicTask,
     types: &Types,
+    lineage: &Lineage,
     cx: &mut Context,
 ) -> Result<(), Error> {
     let Some(shape) = types.get(&task.name) else { return Ok(()) };
-    let version = NewProgram::version(shape);
+    let version = if lineage.is_set_apart { APART } else { NewProgram::version(shape) };
     let fits = match NewProgram(cx).flushed_as() {
         None => true,
         // No version was kept: it is an heir, whose name has its shape, or an earlier release flushed.

@@ -19,6 +19,7 @@ pub(crate) enum Message<'a> {
     OnFailure(Child<'a>),
     Checkpoint(Child<'a>),
     Draining,
+    SkipRecheck,
     Wait {
         key: Vec<u8>,
         role: Role,
@@ -143,6 +144,7 @@ pub(crate) fn parse(line: &[u8]) -> Result<Message<'_>, Problem> {
             Message::Checkpoint(tables(options).and(child(name, options, text))?)
         }
         ["draining"] => Message::Draining,
+        ["skip_recheck"] => Message::SkipRecheck,
         ["wait", key, name, ref options @ ..] => wait(key, name, options, text)?,
         ["unresolved"] => Message::Unresolved,
         ["outcome"] => Message::Outcome,
@@ -192,17 +194,21 @@ fn child<'a>(
     arguments: &'a [u8],
 ) -> Result<Child<'a>, Problem> {
     let (mut tables, mut priority, mut place, mut slots) = (Vec::new(), 0.0, Place::Anywhere, 1);
-    let (mut is_sticky, mut pool) = (false, None);
+    let (mut is_sticky, mut is_away, mut pool) = (false, false, None);
     for option in options {
         match option.split_once('=') {
             Some(("tables", list)) => tables = numbers(list)?,
             Some(("pool", word)) => pool = Some(word),
             None if *option == "sticky" => is_sticky = true,
+            Some(("away", "host")) => is_away = true,
             Some(("priority", word)) => priority = number(word)?,
             Some(("slots", word)) => slots = number(word)?,
             Some(("key", word)) => place = Place::Key(number(word)?),
             _ => return Err(format!("there is no option `{option}`")),
         }
+    }
+    if is_away && std::mem::replace(&mut place, Place::OtherHost) != Place::Anywhere {
+        return Err(allback::Error::NotAway.to_string());
     }
     let sticky_key = match place {
         _ if !is_sticky => None,
@@ -227,7 +233,7 @@ fn wait<'a>(
         }
     }
     let goal = child(name, &others, arguments)?;
-    if goal.place != Place::Anywhere {
+    if matches!(goal.place, Place::Key(_)) {
         return Err("a shared goal has no other key than its own".into());
     }
     Ok(Message::Wait { key: bytes_of(key), role, goal })

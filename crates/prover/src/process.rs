@@ -19,7 +19,7 @@ use std::sync::{Arc, Once};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use allback::{Context, Lent, MAX_PAYLOAD_BYTES, Mapped, TableRef};
+use allback::{Context, JobId, Lent, MAX_PAYLOAD_BYTES, Mapped, TableRef};
 use rustix::event::epoll;
 use rustix::io::Errno;
 use rustix::net::{
@@ -28,16 +28,17 @@ use rustix::net::{
 
 use crate::child::Child;
 use crate::grace::Warmth;
+use crate::keepsakes::{Givers, Keepsake};
 use crate::message::{self, Problem, Types};
 use crate::pipeline::Pipeline;
 use crate::python::parent::Parent;
 use crate::python::serve::Link;
 use crate::python::wire::GREETING;
-use crate::scratch::Scratch;
 use crate::stand_in::StandIn;
 use crate::stderr::Stderr;
+use crate::temporary::Temporary;
 use crate::watch::{Watch, Witness};
-use crate::{Error, Killer, family, temporary};
+use crate::{Error, Killer, family};
 
 /// How often a task that waits on its prover looks whether it is still wanted.
 const POLL: Duration = Duration::from_millis(100);
@@ -102,6 +103,7 @@ pub(crate) struct Process {
     pub slots: u32,
     /// The tables that it keeps for its next task.
     pub kept: Vec<TableRef>,
+    givers: Givers,
     /// The copies on disk that it was given, and may still have mapped.
     pub lent: Vec<Lent>,
     /// Those that it still mapped when their tasks let go of them.
@@ -109,7 +111,7 @@ pub(crate) struct Process {
     /// Where its relative paths start.
     pub folder: PathBuf,
     /// Its `$TMPDIR`.
-    temporary: Option<Scratch>,
+    temporary: Option<Temporary>,
     witness: Option<Witness>,
     /// Whether it has said anything about its task.
     pub has_spoken: bool,
@@ -223,9 +225,28 @@ impl Process {
         Ok(process)
     }
 
-    /// Lets go of what it has dropped since its last task, and says whether it still keeps any table.
-    pub fn tidy(&mut self) -> bool {
-        self.link.as_mut().map_or(!self.kept.is_empty(), |link| link.tidy())
+    /// Lets go of what it has dropped since its last task, and gives what it still keeps.
+    pub fn tidy(&mut self) -> Vec<Keepsake> {
+        self.keepsakes(Link::tidy)
+    }
+
+    /// After a run of `job` that was `given` these tables.
+    pub fn note_run(&mut self, job: JobId, given: &[TableRef]) {
+        let left = self.keepsakes(Link::new_keepsakes);
+        self.givers.note_run(job, given, left);
+    }
+
+    /// Whether it keeps a table of a job that may have ended. It is to be asked between two runs.
+    pub fn keeps_too_long(&mut self) -> bool {
+        self.givers.is_time_to_look() && {
+            let all = self.tidy();
+            self.givers.has_lost_one(all)
+        }
+    }
+
+    fn keepsakes(&mut self, of_python: fn(&mut Link) -> Vec<Keepsake>) -> Vec<Keepsake> {
+        let kept = || self.kept.iter().map(|it| Keepsake::Table(it.account())).collect();
+        self.link.as_deref_mut().map_or_else(kept, of_python)
     }
 
     /// Passes it up to three open files on its standard input, with one byte.
@@ -377,8 +398,8 @@ impl Process {
         let (mut stderr, their_stderr) = Stderr::listen().map_err(cannot)?;
         let streams = [their_input.into(), their_output.into(), their_stderr.into()];
         let witness = launch.watch.as_ref().map(Witness::from_now_on);
-        let temporary = temporary::folder();
-        let child = start(streams, temporary.as_ref().map(Scratch::path), &mut stderr)?;
+        let temporary = Temporary::new();
+        let child = start(streams, temporary.as_ref().map(Temporary::path), &mut stderr)?;
         let (output, looked_at) = (BufReader::new(output), Instant::now());
         Ok(Process {
             child,
@@ -397,6 +418,7 @@ impl Process {
             warmth: Warmth::default(),
             slots,
             kept: Vec::new(),
+            givers: Givers::default(),
             lent: Vec::new(),
             stand_ins: Vec::new(),
             folder: launch.folder.clone().unwrap_or_default(),

@@ -44,6 +44,8 @@ pub struct Program {
     pub(crate) has_top: bool,
     #[serde(skip)]
     pub(crate) links: Links,
+    #[serde(skip)]
+    pub(crate) is_shared_python: bool,
 }
 
 /// How a program's prover is started, in the folder that has its files.
@@ -100,14 +102,15 @@ pub(crate) enum Kind {
 /// A program that has been put in a table.
 pub struct Shipped {
     table: TableRef,
-    digest: blake3::Hash,
+    /// As its first tasks have them after their names.
+    digests: String,
 }
 
 impl Program {
     /// One without files so far.
     pub fn new(start: Start) -> Program {
         let (files, behind, links) = Default::default();
-        Program { start, files, bytes: 0, behind, has_top: false, links }
+        Program { start, files, bytes: 0, behind, has_top: false, links, is_shared_python: false }
     }
 
     /// An executable, a folder of Python, or a Python file with its [surroundings](Program::add_surroundings).
@@ -147,6 +150,11 @@ impl Program {
         Program { start, ..self }
     }
 
+    /// Has one owner's jobs of this Python program share its processes, and so `cx.kept`. Those of a prover always do.
+    pub fn sharing_processes(self) -> Program {
+        Program { is_shared_python: true, ..self }
+    }
+
     /// Adds a file, unless there is one of that name.
     pub fn add_file(&mut self, name: PathBuf, bytes: Vec<u8>) {
         let is_surrounding = is_folder(&name);
@@ -174,26 +182,52 @@ impl Program {
     /// A digest of its files. Without their surroundings, it stays the same while a log beside them grows.
     pub fn digest(&self, with_surroundings: bool) -> blake3::Hash {
         let files = self.files.iter().filter(|(_, it)| with_surroundings || !it.is_surrounding);
+        self.digest_of(files)
+    }
+
+    /// A digest of the surroundings that travel, if any do. A task may read them, so a job's report has this too.
+    pub fn digest_of_other_files(&self) -> Option<blake3::Hash> {
+        let others = self.files.iter().filter(|(name, it)| {
+            it.is_surrounding && it.has_travelled() && !is_folder(name) && *name != ORIGIN
+        });
+        others.clone().next().map(|_| self.digest_of(others))
+    }
+
+    fn digest_of<'a>(&self, files: impl Iterator<Item = (&'a PathBuf, &'a File)>) -> blake3::Hash {
         let files =
             Vec::from_iter(files.map(|(name, it)| (name.as_os_str().as_encoded_bytes(), it)));
         let hasher = postcard::to_io(&(&self.start, files), blake3::Hasher::new());
         hasher.expect("a hasher takes any bytes").finalize()
     }
 
-    /// Saves it in the cluster. It is freed once this and the last of its tasks are gone.
+    /// Saves it in the cluster. It is freed once this and the last of its tasks are gone, and 5 s have passed.
+    ///
+    /// Only the jobs of this `client`'s owner [share its processes](Program::sharing_processes).
     pub fn put(&self, client: &Client) -> Result<Shipped, Error> {
         self.put_as(client, self.digest(false))
     }
 
     /// Like [`Program::put`]. To a repeated submission it is the same as any other with this `digest`.
     pub fn put_as(&self, client: &Client, digest: blake3::Hash) -> Result<Shipped, Error> {
-        let bytes =
-            crate::saved::encode(self).map_err(|it| allback::Error::Encoding(it.to_string()))?;
-        Ok(Shipped { digest, table: client.put(bytes)? })
+        let (cluster, owner) = client.tenant();
+        let bytes = crate::saved::encode(self, &cluster, owner);
+        let bytes = bytes.map_err(|it| allback::Error::Encoding(it.to_string()))?;
+        let table = if self.shares_processes() {
+            client.put_unless_recent(bytes)
+        } else {
+            client.put(bytes)
+        };
+        let others = self.digest_of_other_files();
+        let others = others.map(|it| format!("{}{it}", DynamicTask::OTHER_FILES));
+        Ok(Shipped { digests: format!("{digest}{}", others.unwrap_or_default()), table: table? })
     }
 
     pub(crate) fn is_python(&self) -> bool {
         matches!(self.start, Start::Python(_))
+    }
+
+    pub(crate) fn shares_processes(&self) -> bool {
+        !self.is_python() || self.is_shared_python
     }
 
     /// It is empty unless a Python client has made this program, and always fit for a variable of the environment.
@@ -221,7 +255,7 @@ impl Shipped {
         // A submission that repeats a job's name gets that job, if the first task is the same. With
         // the digest, it is not the same after an edit.
         task(
-            format!("{name}@{}", self.digest),
+            format!("{name}@{}", self.digests),
             arguments,
             tables,
             std::slice::from_ref(&self.table),
@@ -231,7 +265,7 @@ impl Shipped {
     /// The same for arguments that are no JSON, and that only a type of this `shape` can read.
     #[doc(hidden)]
     pub fn first_task_shaped(&self, name: &str, shape: &str, tables: Vec<TableRef>) -> DynamicTask {
-        let name = format!("{} {}", crate::mending::shaped(name, shape), self.digest);
+        let name = format!("{} {}", crate::mending::shaped(name, shape), self.digests);
         task(name, Vec::new(), tables, std::slice::from_ref(&self.table))
     }
 
@@ -323,8 +357,8 @@ mod tests {
         let (folder, there) =
             (folder_with(&[("run.sh", ""), ("logs/.keep", "")]), folder_with(&[]));
         fs::create_dir_all(folder.path().join("out/proofs")).unwrap();
-        let bytes = saved::encode(&Program::at(folder.path()).unwrap()).unwrap();
-        saved::decode(&bytes).unwrap().0.unpack(there.path()).unwrap();
+        let bytes = saved::encode(&Program::at(folder.path()).unwrap(), b"", 0).unwrap();
+        saved::decode(&bytes).unwrap().program.unpack(there.path()).unwrap();
         for (name, names) in [("logs", 1), ("out/proofs", 0)] {
             assert_eq!(fs::read_dir(there.path().join("files").join(name)).unwrap().count(), names);
         }

@@ -8,10 +8,11 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use allback::{Context, DynamicTask, Mapped, Prioritized, TableBytes, TableRef};
+use allback::{Context, DynamicTask, Mapped, Place, Prioritized, TableBytes, TableRef};
 use ciborium::Value;
 use tempfile::TempDir;
 
+use crate::batch::Member;
 use crate::grace::Grace;
 use crate::mending::Lineage;
 use crate::message::{self, Child, Given, Message};
@@ -23,15 +24,33 @@ use crate::{Error, Killer, mending, own_folder, program};
 
 /// Runs a task in an idle prover, or else in one that it starts. `program` ends in the table that it came in, if any.
 ///
-/// Gives the prover back only if it saw the task through. After any other end, nobody knows its state.
+/// Puts the prover back only if it saw the task through. After any other end, nobody knows its state.
 pub(crate) fn in_prover(
     starts: &Starts,
-    take_idle: impl Fn(&Context) -> Option<Process>,
+    take_idle: impl Fn(&Context) -> Option<Box<Process>>,
     start: impl Fn(&mut Context) -> Result<Process, Error>,
+    put_back: impl Fn(Box<Process>, &[Member]),
     task: &DynamicTask,
     program: Option<&Lineage>,
     cx: &mut Context,
-) -> (Result<(), Error>, Option<Process>) {
+) -> Result<(), Error> {
+    starts.batches.run(task, program, cx, |members, is_batch| {
+        let (result, idle) = in_one(starts, &take_idle, &start, members, is_batch);
+        idle.into_iter().for_each(|process| put_back(process, members));
+        result
+    })
+}
+
+/// The first of the `members` stands for all. If there are several, an error is blamed on none.
+fn in_one(
+    starts: &Starts,
+    take_idle: impl Fn(&Context) -> Option<Box<Process>>,
+    start: impl Fn(&mut Context) -> Result<Process, Error>,
+    members: &mut [Member],
+    is_batch: bool,
+) -> (Result<(), Error>, Option<Box<Process>>) {
+    let (task, program, is_alone) = (members[0].task, members[0].program, members.len() == 1);
+    let cx = &mut *members[0].cx;
     let (mut idle, mut turn) = match starts.idle_or_turn(|| take_idle(cx), cx) {
         Ok(either) => either,
         Err(error) => {
@@ -43,21 +62,30 @@ pub(crate) fn in_prover(
     idle.take_if(|it| it.is_capped() && cx.excused_runs() > 0);
     loop {
         let is_new = idle.is_none();
-        let started = idle.take().map_or_else(|| start(cx), Ok);
+        let started = idle.take().map_or_else(|| start(members[0].cx).map(Box::new), Ok);
         drop(turn.take());
         let mut process = match started {
             Ok(process) => process,
             Err(error) => return (Err(error), None),
         };
-        cx.runs_in(process.pid());
+        members.iter_mut().for_each(|it| it.cx.runs_in(process.pid()));
         let Some(_watched) = process.watch_mappings() else { continue };
-        let mut grace = Grace::new(&starts.habits, &task.name, &mut process, program.is_some());
-        let result = converse(&mut process, task, program, &mut grace, cx);
+        let serves_one_job = program.is_some_and(|it| !it.shares_processes);
+        let mut grace = Grace::new(&starts.habits, &task.name, &mut process, serves_one_job);
+        let result = converse(&mut process, members, is_batch, &mut grace);
+        let cx = &mut *members[0].cx;
         let is_spared = matches!(
             result,
-            Ok(()) | Err(Error::Reported(_) | Error::UnknownType(_) | Error::Misfit(_))
+            Ok(())
+                | Err(Error::Reported(_)
+                    | Error::UnknownType(_)
+                    | Error::Misfit(_)
+                    | Error::Batched(_))
         );
-        process.warmth = grace.end(is_spared);
+        process.warmth = match result {
+            Err(Error::Batched(_)) => grace.withdraw(),
+            _ => grace.end(is_spared),
+        };
         return match result {
             result if is_spared => (result, Some(process)),
             // An earlier task may be the cause. If this one is, it will do the same to a new prover.
@@ -74,7 +102,7 @@ pub(crate) fn in_prover(
                 cx.excuse();
                 (Err(error), None)
             }
-            Err(Error::OutOfMemory(_)) if cx.exceed_limit() => (Ok(()), None),
+            Err(Error::OutOfMemory(_)) if is_alone && cx.exceed_limit() => (Ok(()), None),
             result => (result.inspect_err(|error| error.excuse(cx)), None),
         };
     }
@@ -82,27 +110,18 @@ pub(crate) fn in_prover(
 
 fn converse(
     process: &mut Process,
-    task: &DynamicTask,
-    program: Option<&Lineage>,
+    members: &mut [Member],
+    is_batch: bool,
     grace: &mut Grace,
-    cx: &mut Context,
 ) -> Result<(), Error> {
-    mending::ensure_fit(task, &process.types)?;
-    if program.is_some() && cx.depth() == 0 {
-        mending::keep_to_version(task, &process.types, cx)?;
-    }
-    // A shipped task whose arguments are a pickle brings the name of any module that must be imported for it.
-    let may_be_new =
-        program.is_some() && process.link.is_some() && task.arguments.starts_with(b"\x80");
-    if !may_be_new && !process.types.contains_key(&task.name) {
-        return Err(Error::UnknownType(process.types.keys().cloned().collect()));
-    }
-    process.stderr.attribute_to(&task.name, cx);
+    members.iter_mut().try_for_each(|it| ensure_known(process, it))?;
+    process.stderr.attribute_to(&members[0].task.name, members[0].cx);
     if let Some(mut link) = process.link.take() {
-        let result = link.run(process, task, program, grace, cx);
+        let result = link.run(process, members, is_batch, grace);
         process.link = Some(link);
         return result;
     }
+    let Member { task, program, ref mut cx, .. } = members[0];
     if task.arguments.contains(&b'\n') {
         return Err(Error::Arguments);
     }
@@ -115,6 +134,21 @@ fn converse(
     let result = talk.obey(cx, 0);
     talk.process.keep_if_mapped(talk.mapped.into_values().filter_map(|(_, _, stand_in)| stand_in));
     result
+}
+
+fn ensure_known(process: &Process, member: &mut Member) -> Result<(), Error> {
+    let Member { task, program, cx, .. } = member;
+    mending::ensure_fit(task, &process.types)?;
+    if let Some(lineage) = program.filter(|_| cx.depth() == 0) {
+        mending::keep_to_version(task, &process.types, lineage, cx)?;
+    }
+    // A shipped task whose arguments are a pickle brings the name of any module that must be imported for it.
+    let may_be_new =
+        program.is_some() && process.link.is_some() && task.arguments.starts_with(b"\x80");
+    if !may_be_new && !process.types.contains_key(&task.name) {
+        return Err(Error::UnknownType(process.types.keys().cloned().collect()));
+    }
+    Ok(())
 }
 
 struct Conversation<'a> {
@@ -140,6 +174,14 @@ impl Conversation<'_> {
             }
             let refuse = |problem: &str| Err(breach(&line, problem.into()));
             match message::parse(&line).map_err(|problem| breach(&line, problem))? {
+                Message::Once(_, task)
+                | Message::Scope(task)
+                | Message::Checkpoint(task)
+                | Message::Wait { goal: task, .. }
+                    if task.place == Place::OtherHost =>
+                {
+                    return refuse(&allback::Error::NotAway.to_string());
+                }
                 Message::Spawn(child) => cx.spawn_at(child.place, &self.task(&line, child)?)?,
                 Message::Once(key, goal) => cx.spawn_once(key, &self.task(&line, goal)?)?,
                 Message::Scope(then) => {
@@ -166,6 +208,8 @@ impl Conversation<'_> {
                 Message::Outcome => self.answer(cx, &[b"outcome ", outcome(cx).as_bytes()])?,
                 Message::Cancel => cx.cancel_scope()?,
                 Message::Excuse => cx.excuse(),
+                // A run that this cancels has its grace like any other, which spares the process.
+                Message::SkipRecheck => _ = cx.skip_recheck(),
                 Message::Results => self.tell_results(cx)?,
                 Message::Emit(result) => cx.emit(&self.output(&line, result)?)?,
                 Message::Offer { is_max, name, score, result } => {

@@ -1,13 +1,14 @@
 //! A program as its table has it. That is stored data: every later release must read each of these formats.
 //!
-//! Formats 3 and 4 have [`MAGIC`], their number, and then a [`Header`] and the [`Program`] in postcard. In 4, no link may
-//! lead to its folder. Earlier releases wrote only the program, and are told apart by the files that they added to it.
+//! From format 3 on it has [`MAGIC`], the number, and then a [`Header`] and the [`Program`] in postcard. From 4 on, no link may
+//! lead to its folder. 5 adds the owner whose jobs share its processes, if any do. Earlier releases wrote only the program, and are told apart by the files that they added to it.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::path::{Component, Path, PathBuf};
 use std::time::SystemTime;
 
+use allback::JobId;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -16,7 +17,7 @@ use crate::program::{File, Kind, LAUNCH, Program, Start};
 
 /// No program without a number begins with this byte.
 const MAGIC: &[u8] = b"\xffallback program";
-const FORMAT: u8 = 4;
+const FORMAT: u8 = 5;
 /// Commit 6d647472 put the first into each folder that had stayed behind, and the second into those above the code.
 const MARKS: [&str; 2] = [".allback-left-behind", ".allback-hidden-listed"];
 /// Tells Python that the folders which have stayed behind lack names. See `allback/_earlier.py`.
@@ -30,27 +31,68 @@ struct Header {
     times: Vec<Option<SystemTime>>,
 }
 
-pub(crate) fn encode(program: &Program) -> postcard::Result<Vec<u8>> {
-    encode_for(program, &copy::place())
+/// A program as a worker has read it.
+pub(crate) struct Saved {
+    pub program: Program,
+    /// Where every machine unpacks it.
+    pub folder: PathBuf,
+    /// A hash of the owner whose jobs share its processes.
+    pub shared_by: Option<u64>,
 }
 
-fn encode_for(program: &Program, place: &Path) -> postcard::Result<Vec<u8>> {
+/// A program that shares its processes comes to the same bytes each time for one `cluster` and `owner`, which is how
+/// workers know it again.
+pub(crate) fn encode(program: &Program, cluster: &[u8], owner: u64) -> postcard::Result<Vec<u8>> {
+    encode_for(program, cluster, owner, &copy::place())
+}
+
+fn encode_for(
+    program: &Program,
+    cluster: &[u8],
+    owner: u64,
+    place: &Path,
+) -> postcard::Result<Vec<u8>> {
     // Serde refuses a time before 1970.
     let time = |file: &File| file.modified.map(|it| it.max(SystemTime::UNIX_EPOCH));
-    let folder = without_links(place).join(Name::random());
-    let header = Header { folder, times: program.files.values().map(time).collect() };
-    postcard::to_io(&(header, program), [MAGIC, &[FORMAT]].concat())
+    let times = Vec::from_iter(program.files.values().map(time));
+    let shared_by = program.shares_processes().then_some(owner);
+    let name = match shared_by {
+        // All that a task could see goes into it, since one name is one copy.
+        Some(_) => Name::of(&postcard::to_stdvec(&(
+            cluster,
+            owner,
+            &times,
+            program.digest(true).as_bytes(),
+        ))?),
+        None => Name::random(),
+    };
+    write(&Header { folder: without_links(place).join(name), times }, program, shared_by)
 }
 
-/// The program, and the folder in which every machine unpacks it.
-pub(crate) fn decode(bytes: &[u8]) -> Result<(Program, PathBuf), Error> {
+fn write(header: &Header, program: &Program, shared_by: Option<u64>) -> postcard::Result<Vec<u8>> {
+    postcard::to_io(&(header, program, shared_by), [MAGIC, &[FORMAT]].concat())
+}
+
+/// If these are the bytes of a program that jobs share: the same with a copy for this `job` alone.
+pub(crate) fn set_apart(bytes: &[u8], job: JobId) -> Option<Vec<u8>> {
+    let Saved { program, folder, shared_by } = decode(bytes).ok()?;
+    let name = Name::of(&postcard::to_stdvec(&(&folder, shared_by?, job)).ok()?);
+    let times = program.files.values().map(|it| it.modified).collect();
+    write(&Header { folder: folder.parent()?.join(name), times }, &program, None).ok()
+}
+
+pub(crate) fn decode(bytes: &[u8]) -> Result<Saved, Error> {
+    let mut shared_by = None;
     let (program, folder) = match bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first) {
         Some((&format @ 3..=FORMAT, rest)) => {
-            let (header, mut program): (Header, Program) =
-                postcard::from_bytes(rest).map_err(|_| Error::NoProgram)?;
+            let ((header, mut program), rest): ((Header, Program), _) =
+                postcard::take_from_bytes(rest).map_err(|_| Error::NoProgram)?;
             program.files.values_mut().zip(header.times).for_each(|(it, at)| it.modified = at);
             if format > 3 {
                 ensure_no_link_above(&header.folder)?;
+            }
+            if format > 4 {
+                shared_by = postcard::from_bytes(rest).map_err(|_| Error::NoProgram)?;
             }
             (program, header.folder)
         }
@@ -66,7 +108,7 @@ pub(crate) fn decode(bytes: &[u8]) -> Result<(Program, PathBuf), Error> {
     // The worker removes that folder in the end, so it must not be just any.
     let is_for_copies = folder.is_absolute() && Name::at(&folder).is_some();
     let is_sound = can_start && is_for_copies && program.files.keys().all(is_inside);
-    is_sound.then_some((program, folder)).ok_or(Error::NoProgram)
+    is_sound.then_some(Saved { program, folder, shared_by }).ok_or(Error::NoProgram)
 }
 
 /// Tasks see where a link leads, as in `$PWD`, and would pass on paths that other machines lack.
@@ -114,10 +156,19 @@ fn replace_marks(program: &mut Program) {
 
 #[test]
 fn a_later_format_is_refused_as_such() {
-    let mut bytes = encode(&Program::new(Start::Python(Vec::new()))).unwrap();
+    let mut bytes = encode(&Program::new(Start::Python(Vec::new())), b"", 0).unwrap();
     assert!(decode(&bytes).is_ok());
     bytes[MAGIC.len()] += 1;
     assert!(matches!(decode(&bytes), Err(Error::LaterFormat(_))));
+}
+
+#[test]
+fn a_stored_prover_of_an_earlier_format_opens_and_shares_nothing() {
+    let mut bytes = encode(&Program::new(Start::Command(vec!["sh".into()])), b"", 7).unwrap();
+    assert_eq!(decode(&bytes).unwrap().shared_by, Some(7));
+    bytes[MAGIC.len()] = 4;
+    bytes.truncate(bytes.len() - 2);
+    assert_eq!(decode(&bytes).unwrap().shared_by, None);
 }
 
 #[test]
@@ -125,13 +176,13 @@ fn a_link_to_the_place_is_followed_by_the_submitter_and_refused_by_a_worker() {
     let top = tempfile::tempdir().unwrap();
     let [link, disk] = ["link", "disk"].map(|it| top.path().canonicalize().unwrap().join(it));
     let program = Program::new(Start::Python(Vec::new()));
-    let mut from_elsewhere = encode_for(&program, &link.join("new")).unwrap();
+    let mut from_elsewhere = encode_for(&program, b"", 0, &link.join("new")).unwrap();
     std::fs::create_dir(&disk).unwrap();
     std::os::unix::fs::symlink(&disk, &link).unwrap();
-    let from_here = encode_for(&program, &link.join("new")).unwrap();
-    assert!(decode(&from_here).unwrap().1.starts_with(disk.join("new")));
+    let from_here = encode_for(&program, b"", 0, &link.join("new")).unwrap();
+    assert!(decode(&from_here).unwrap().folder.starts_with(disk.join("new")));
     assert!(matches!(decode(&from_elsewhere), Err(Error::Unpack { .. })));
     // A stored job cannot choose another place.
     from_elsewhere[MAGIC.len()] = 3;
-    assert!(decode(&from_elsewhere).unwrap().1.starts_with(link));
+    assert!(decode(&from_elsewhere).unwrap().folder.starts_with(link));
 }

@@ -52,9 +52,14 @@ impl Stderr {
         if self.speaker.as_ref().is_some_and(|(job, name)| *job == cx.job() && name == task) {
             return;
         }
-        self.speaker = Some((cx.job(), task.into()));
+        let earlier = self.speaker.replace((cx.job(), task.into()));
         self.catch_up();
-        self.heard.lock().logger = Some(cx.logger(task));
+        let mut heard = self.heard.lock();
+        heard.logger = Some(cx.logger(task));
+        if earlier.is_some_and(|(job, _)| job != cx.job()) {
+            // They would be quoted in this job's verdict.
+            heard.last_words.clear();
+        }
     }
 
     /// Logs all that has been written so far, which the listener may not have come round to yet.

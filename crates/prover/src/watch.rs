@@ -34,6 +34,8 @@ pub(crate) const SIGN: u32 = libc::S_ISVTX;
 const WALK_TAKES: Duration = Duration::from_secs(5);
 /// A use after so long a pause is no part of the walk before it.
 const WALKS_PAUSE: Duration = Duration::from_millis(500);
+/// See [`Witness::from_about_now_on`].
+const JUST_NOW: Duration = Duration::from_micros(100);
 const CHANGES: WatchFlags =
     WatchFlags::CREATE.union(WatchFlags::DELETE).union(WatchFlags::MOVE).union(WatchFlags::MODIFY);
 /// Python's bytecode is no part of a program, and comes and goes by itself.
@@ -52,6 +54,8 @@ pub(crate) struct Watch {
     links: Vec<PathBuf>,
     wire: Option<Wire>,
     writes: Option<Arc<Writes>>,
+    /// When a run's witness was last asked.
+    asked_at: Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -81,9 +85,18 @@ impl Watch {
         origin: &'static Path,
         watcher: Arc<Watcher>,
     ) -> io::Result<Watch> {
-        let (seen, watches, links, wire, writes) = Default::default();
-        let mut watch =
-            Watch { top: top.into(), origin, seen, watcher, watches, links, wire, writes };
+        let (seen, watches, links, wire, writes, asked_at) = Default::default();
+        let mut watch = Watch {
+            top: top.into(),
+            origin,
+            seen,
+            watcher,
+            watches,
+            links,
+            wire,
+            writes,
+            asked_at,
+        };
         // Other workers' drafts come and go in it.
         watch.add(folder, WatchFlags::MOVE_SELF, |_, _| {})?;
         let all = program.files.values().filter(|it| it.kind == Kind::FolderLeftBehind).count();
@@ -359,12 +372,24 @@ fn is_as_unpacked(path: &Path, file: &File) -> bool {
 impl Witness {
     pub fn from_now_on(watch: &Arc<Watch>) -> Witness {
         watch.catch_up();
+        Witness::of_unnoted(watch)
+    }
+
+    /// The same, but it may also object to what came a moment earlier. That spares each small task two system calls.
+    pub fn from_about_now_on(watch: &Arc<Watch>) -> Witness {
+        let is_fresh = watch.asked_at.lock().is_some_and(|it| it.elapsed() < JUST_NOW);
+        if is_fresh { Witness::of_unnoted(watch) } else { Witness::from_now_on(watch) }
+    }
+
+    fn of_unnoted(watch: &Arc<Watch>) -> Witness {
         Witness { watch: watch.clone(), uses_before: watch.seen.uses.load(SeqCst) }
     }
 
     /// Fails if there has been a use or a change. From then on it always does, since a process may remember what it saw.
     pub fn ensure_unmisled(&self) -> Result<(), Error> {
+        let now = Instant::now();
         self.watch.catch_up();
+        *self.watch.asked_at.lock() = Some(now);
         let seen = &self.watch.seen;
         match seen.damage.get() {
             Some(name) => Err(Error::Damaged(name.clone())),

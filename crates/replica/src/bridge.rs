@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use allback_bank::{Role, Server};
 use allback_consensus::{Barrier, Checksum, Consensus, Output, Term, Ticket};
 use allback_protocol::link::{Address, LinkCommand, Time};
+use allback_server::{Role, Server};
 use bytes::Bytes;
 
 use crate::Error;

@@ -127,7 +127,7 @@ pub enum Error {
     Removed(Halt),
     /// The snapshot is whole, but cannot be decoded.
     #[error("cannot restore the bank's snapshot, which another version may have made: {0}")]
-    Snapshot(#[from] allback_bank::BadSnapshot),
+    Snapshot(#[from] allback_server::BadSnapshot),
     /// A bug. The panic's own message came first.
     #[error("one of the replica's threads panicked")]
     Panicked,

@@ -54,7 +54,7 @@ pub use stop::conductor::{Stopped, stop};
 /// Names the code that writes and applies a log. A replica neither reads a log of other logic, nor talks to a
 /// replica that has one: even another order of handing out tasks would make workers finish the wrong ones.
 const LOGIC: u64 = include!(concat!(env!("OUT_DIR"), "/source_hash"))
-    ^ allback_bank::SOURCE_HASH
+    ^ allback_server::SOURCE_HASH
     ^ allback_consensus::SOURCE_HASH;
 
 /// Why a replica has ended, if nothing went wrong.

@@ -1,9 +1,9 @@
 //! Makes a bank's state of a log, without running a replica.
 
-use allback_bank::{Server, ServerConfig, Settings};
 use allback_consensus::{Entry, Saved};
 use allback_protocol::BankId;
 use allback_protocol::link::Time;
+use allback_server::{Server, ServerConfig, Settings};
 
 use crate::Error;
 

@@ -7,9 +7,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::Duration;
 
-use allback_bank::Server;
 use allback_protocol::limits::LEAST_FREE_BYTES;
 use allback_protocol::link::Time;
+use allback_server::Server;
 
 use crate::error::At;
 use crate::folder::{blob_files_bytes, log_files_bytes};

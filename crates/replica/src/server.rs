@@ -2,12 +2,12 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-use allback_bank::{Server, ServerConfig, Settings};
 use allback_consensus::Output;
 use allback_net::{Hub, Security, Service};
 use allback_protocol::BankId;
 use allback_protocol::credential::Role;
 use allback_protocol::membership::Removal;
+use allback_server::{Server, ServerConfig, Settings};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::finder::Finder;

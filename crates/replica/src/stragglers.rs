@@ -13,13 +13,14 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use allback_bank::{Halt, Server};
+use allback_bank::Halt;
 use allback_net::{Hub, Security, Service};
 use allback_protocol::dialer::Dialer;
 use allback_protocol::link::{Address, Time};
 use allback_protocol::membership::Membership;
 use allback_protocol::message::{Answer, Caller, FromBank, Hello, Query, ToBank};
 use allback_protocol::{BankId, ClusterId, Restoration, codec};
+use allback_server::Server;
 use tokio::task::JoinSet;
 
 use crate::Options;

@@ -3,10 +3,10 @@
 use std::io::{self, Write};
 use std::time::Duration;
 
-use allback_bank::{Inquiry, Server};
 use allback_consensus::Ticket;
 use allback_protocol::codec;
 use allback_protocol::link::Time;
+use allback_server::{Inquiry, Server};
 use bytes::Bytes;
 use tokio::task::JoinSet;
 
@@ -158,8 +158,8 @@ impl Write for Small {
 
 #[cfg(test)]
 mod tests {
-    use allback_bank::ServerConfig;
     use allback_consensus::{Config, Consensus, Output, Saved};
+    use allback_server::ServerConfig;
 
     use super::*;
 

@@ -9,7 +9,7 @@ use allback_protocol::WorkerId;
 use allback_protocol::commit::WorkerDemand;
 use allback_protocol::message::{Idleness, Load};
 
-use crate::tuning::KEYED_QUEUE;
+use crate::tuning::{KEYED_QUEUE, SHORT_QUEUE};
 
 /// What a bank knows of one worker's slots.
 #[derive(Clone, Copy)]
@@ -59,6 +59,11 @@ impl WorkerLoad {
     /// Whether so many `keyed` tasks are all that it wants. More are better off anywhere.
     pub fn is_swamped(self, keyed: u32) -> bool {
         keyed >= self.demand.want.max(KEYED_QUEUE)
+    }
+
+    /// Whether a task for which its key's worker has no room is better off here than at the bank.
+    pub fn takes_overflow(self) -> bool {
+        (self.tasks as usize) < 2 * SHORT_QUEUE
     }
 }
 

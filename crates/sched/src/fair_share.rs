@@ -11,6 +11,8 @@ use rustc_hash::FxHashMap;
 const RIVALS_PER_START: usize = 32;
 /// A run that takes longer is worth a choice of its own, however many rivals there are.
 const SHORT_RUN: Duration = Duration::from_millis(10);
+/// For so many turns a job keeps its place that has left without the slot which it waited for.
+const TURNS_AWAY: u64 = 256;
 
 /// Whoever is the most whole slots short of its part goes next, and among equals the one that has had least time for
 /// its weight. That rule picks an owner, and then one of that owner's jobs.
@@ -40,6 +42,8 @@ struct Use {
     /// The turn since which it has waited. A job that comes and goes has had no time whenever it is back,
     /// so without this a few of those could keep a newer job waiting for as long as they last.
     since: u64,
+    /// The turn at which a job last lost a choice, unless it has had a slot since.
+    lost_at: Option<u64>,
 }
 
 #[derive(Default)]
@@ -117,7 +121,7 @@ impl FairShare {
         let (mut field, mut least) = (Field::default(), Duration::MAX);
         for &(job, stake) in &rivals {
             let used = self.jobs.entry(job).or_insert(Use { since: self.given, ..Use::default() });
-            used.time = used.time.max(owner.level);
+            (used.time, used.lost_at) = (used.time.max(owner.level), Some(self.given));
             least = least.min(used.time);
             field.add(*used, stake.weight);
         }
@@ -173,7 +177,7 @@ impl FairShare {
     pub fn start(&mut self, job: JobId) {
         let used = self.jobs.entry(job).or_default();
         self.given += 1;
-        (used.slots, used.since) = (used.slots + 1, self.given);
+        (used.slots, used.since, used.lost_at) = (used.slots + 1, self.given, None);
     }
 
     /// It has left its slot. `took` counts only if another job had to wait for it.
@@ -192,9 +196,15 @@ impl FairShare {
     }
 
     /// Forgets what the jobs and owners that have left the worker have had.
+    ///
+    /// A small job's task that finds no slot goes back to its bank, and may soon come again with the same rivals. If it
+    /// were new each time, the same ones would go first for as long as they lasted.
     pub fn retain(&mut self, waiting: impl Iterator<Item = JobId>) {
         let waiting: Vec<_> = waiting.collect();
-        self.jobs.retain(|job, used| used.slots > 0 || waiting.binary_search(job).is_ok());
+        self.jobs.retain(|job, used| {
+            let is_owed = used.lost_at.is_some_and(|it| self.given < it + TURNS_AWAY);
+            used.slots > 0 || is_owed || waiting.binary_search(job).is_ok()
+        });
         let present = waiting.iter().chain(self.jobs.keys()).map(|&job| self.stake(job).owner);
         let mut present = Vec::from_iter(present);
         present.sort_unstable();
@@ -213,7 +223,7 @@ fn parts(slots: usize, jobs: &[(&str, f64)]) -> Vec<u32> {
     let (mut turns, mut had) = (FairShare::default(), vec![0; jobs.len()]);
     for (job, &(owner, weight)) in ids.clone().zip(jobs) {
         let weight = Weight::new(weight).unwrap();
-        turns.set_stake(job, Stake { owner: OwnerKey::of(owner), weight });
+        turns.set_stake(job, Stake { owner: OwnerKey::of(owner), weight, ..Stake::default() });
     }
     let mut running = std::collections::VecDeque::new();
     for _ in 0..6000 {
@@ -277,4 +287,19 @@ fn jobs_that_come_and_go_do_not_keep_a_newer_one_waiting() {
         job
     });
     assert!(chosen.any(|job| job == newer));
+}
+
+#[test]
+fn a_job_that_goes_back_to_its_bank_without_a_turn_keeps_its_place() {
+    let jobs = [0, 1, 2, 3].map(|n| JobId::new(allback_protocol::BankId::FIRST, n));
+    let mut turns = FairShare::default();
+    let mut chosen = jobs.map(|_| {
+        let job = turns.choose(jobs.into_iter()).unwrap();
+        turns.start(job);
+        turns.stop(job, Duration::from_millis(100));
+        turns.retain(std::iter::empty());
+        job
+    });
+    chosen.sort_unstable();
+    assert_eq!(chosen, jobs);
 }

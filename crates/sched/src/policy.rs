@@ -29,6 +29,9 @@ pub trait Policy: Send {
     /// What to do with a task that another worker has lent to this one.
     fn admit(&mut self, loan: &Arrival, here: &Situation, now: Time) -> Admission;
 
+    /// Whether to ask other workers for a task now.
+    fn asks_for_tasks(&self, here: &Situation) -> bool;
+
     /// The bank wants tasks for others. Whether they should go now, and not with the next commit.
     fn sheds_at_once(&self, here: &Situation) -> bool;
 
@@ -40,6 +43,9 @@ pub trait Policy: Send {
 
     /// When to send a commit that would say this.
     fn commit_at(&self, news: &News, here: &Situation) -> Time;
+
+    /// For how long after its bank's last log entry that commit can wait for the next.
+    fn patience(&self, news: &News, here: &Situation) -> Duration;
 
     /// A commit is being sent.
     fn record_commit(&mut self, here: &Situation, now: Time);

@@ -26,6 +26,8 @@ pub struct Soonest {
     commits: Pace,
     /// Callers are rare, so they have a pace of their own and seldom wait at all.
     calls: Pace,
+    /// The longest interval, as of the last commit. If it followed every run, each would have to set a timer anew.
+    routine: Duration,
 }
 
 /// How this worker and the cluster look to one task.
@@ -82,7 +84,8 @@ impl Policy for Soonest {
     /// A loan saves time only for a task that somebody is waiting for. If every slot in the cluster
     /// is busy and more of its rivals wait here, nobody is.
     fn outlets(&mut self, parent: &Label, keyed: usize, here: &Situation, now: Time) -> Outlets {
-        if here.tasks.are_too_long_to_lend() {
+        let would_wait_anyway = is_cluster_full(here) && here.tasks.gap() >= SLOW_GAP;
+        if would_wait_anyway || here.tasks.is_crowded() || here.tasks.are_too_long_to_lend() {
             return Outlets::NONE;
         }
         let outlook = Outlook::of(parent, here);
@@ -147,6 +150,14 @@ impl Policy for Soonest {
         Admission { forwards: outlook.room(cost, tries, here) == 0, hold }
     }
 
+    /// While most slots are idle, few others have a task to spare, and those find a slot by themselves.
+    fn asks_for_tasks(&self, here: &Situation) -> bool {
+        here.free_slots > here.queue.len()
+            && here.tasks.gap() >= SLOW_GAP
+            && !here.tasks.are_too_long_to_lend()
+            && here.bank.idle.bank < MOSTLY_IDLE_PERCENT
+    }
+
     /// Unless a slot is idle, the tasks would only wait elsewhere.
     fn sheds_at_once(&self, here: &Situation) -> bool {
         here.bank.idle.cluster > 0
@@ -170,9 +181,9 @@ impl Policy for Soonest {
         let ran_dry = news.has_finished && here.queue.is_empty() && is_heeded;
         // And it can ask for work only if it knows that we have some.
         let has_spare = news.has_born && !news.told_spare && here.spare() > 0;
-        let is_routine = (news.is_one_job || here.queue.is_empty()) && !news.has_members;
         let (last, paced) = (here.bank.committed_at(), self.commits.ready_at());
-        let due_at = last + if is_routine { longest_interval(here) } else { lazy_interval(here) };
+        let routine = if is_routine(news, here) { self.routine } else { Duration::ZERO };
+        let due_at = last + routine.max(lazy_interval(here));
         if news.has_caller {
             paced.min(self.calls.ready_at()).min(due_at)
         } else if news.is_pressing || ran_dry || has_spare {
@@ -184,7 +195,18 @@ impl Policy for Soonest {
         }
     }
 
+    /// In a full cluster, a task that this commit sends will wait about as long again for a slot.
+    fn patience(&self, news: &News, here: &Situation) -> Duration {
+        let is_dry = here.free_slots > here.queue.len();
+        let is_awaited = news.has_caller || news.is_pressing || is_dry || !is_routine(news, here);
+        if is_awaited || !is_cluster_full(here) {
+            return Duration::ZERO;
+        }
+        (here.tasks.gap() / 2).min(MAX_PATIENCE)
+    }
+
     fn record_commit(&mut self, here: &Situation, now: Time) {
+        self.routine = longest_interval(here);
         // A commit that was due anyway is free, or those would use up the pace of the urgent ones.
         if now < here.bank.committed_at() + lazy_interval(here) {
             let pace =
@@ -209,6 +231,16 @@ fn move_cost(is_keyed: bool, here: &Situation) -> Duration {
 /// What one loan uses up of the pace.
 fn loan_interval(here: &Situation) -> Duration {
     if here.running < MANY_RUNS { LOAN_INTERVAL } else { 2 * LOAN_INTERVAL }
+}
+
+/// Whether as good as no slot is idle. A few always are, for the time that it takes to feed them.
+fn is_cluster_full(here: &Situation) -> bool {
+    here.bank.idle.cluster <= FULL_IDLE_PERCENT
+}
+
+/// Whether no scope, other job or best-first search waits for this commit.
+fn is_routine(news: &News, here: &Situation) -> bool {
+    (news.is_one_job || here.queue.is_empty()) && !news.has_members && !is_best_first(here)
 }
 
 /// A worker with more tasks waiting than this is not short of time, but of slots.
@@ -245,5 +277,42 @@ fn slack(news: &News, here: &Situation) -> Duration {
         (here.tasks.gap() * here.spare() as u32).max(least)
     } else {
         least
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use allback_protocol::BankId;
+    use allback_protocol::message::Idleness;
+    use allback_protocol::queue::Queue;
+    use allback_protocol::task::Kind;
+
+    use super::*;
+    use crate::{BankStats, TaskStats};
+
+    /// Whether a worker lends, and how long its commit with this `news` can wait. All of its slots are busy.
+    fn ask(slots: u32, percent_idle: u8, news: News) -> (bool, Duration) {
+        let (mut tasks, mut bank) = (TaskStats::new(slots, 1), BankStats::default());
+        let run = Duration::from_millis(32);
+        (0..100).for_each(|_| tasks.record(run, run, 1));
+        bank.record_idle(Idleness { cluster: percent_idle, bank: percent_idle });
+        let (queue, width) = (&Queue::by_family(), slots as usize);
+        let (tasks, bank) = (&tasks, &bank);
+        let here =
+            Situation { queue, tasks, bank, width, running: width, free_slots: 0, workers: 99 };
+        let (label, mut policy) =
+            (Label::first(JobId::new(BankId::FIRST, 0), Kind(0)), Soonest::default());
+        (policy.outlets(&label, 1, &here, Time::from_secs(1)).lends, policy.patience(&news, &here))
+    }
+
+    #[test]
+    fn a_slow_worker_neither_lends_nor_hurries_its_bank_unless_a_slot_is_idle_or_somebody_waits() {
+        let (news, ms) = (News::default(), Duration::from_millis);
+        assert_eq!(ask(1, 0, news), (false, ms(16)));
+        assert_eq!(ask(1, 10, news), (true, ms(0)));
+        assert_eq!(ask(16, 0, news), (true, ms(1)));
+        assert_eq!(ask(1, 0, News { has_caller: true, ..news }).1, ms(0));
+        assert_eq!(ask(1, 0, News { is_pressing: true, ..news }).1, ms(0));
+        assert_eq!(ask(1, 0, News { has_members: true, ..news }).1, ms(0));
     }
 }

@@ -19,6 +19,8 @@ pub struct TaskStats {
     long_runs: u32,
     /// Rises toward 1 when tasks step off their threads to wait, and falls when they do not.
     waiting: f64,
+    /// How many runs have lately had a thread, or been about to get one, when one of them ended.
+    threads_in_use: f64,
     last_start: Time,
     last_stall: Time,
 }
@@ -34,6 +36,7 @@ impl TaskStats {
             run_s: None,
             long_runs: 0,
             waiting: 0.0,
+            threads_in_use: 0.0,
             last_start,
             last_stall,
         }
@@ -47,6 +50,17 @@ impl TaskStats {
         self.waiting -= self.waiting / 64.0;
         let step = if lasted >= TOO_LONG_TO_LEND && tasks <= 1 { 1 } else { -1 };
         self.long_runs = self.long_runs.saturating_add_signed(step).min(4 * LONG_RUNS);
+    }
+
+    /// A run has ended while so many had a thread or had started ahead.
+    pub fn record_threads(&mut self, threads: u32) {
+        self.threads_in_use += (f64::from(threads) - self.threads_in_use) / 1024.0;
+    }
+
+    /// Whether many threads have long been busy with short runs. The cores then spend most of their time between tasks,
+    /// so that to wake one more thread, here or elsewhere, delays a job more than a task's wait does.
+    pub fn is_crowded(&self) -> bool {
+        self.threads_in_use >= CROWD && self.run() < WORTH_A_BUSY_SLOT && !self.is_tiny()
     }
 
     /// Whether most runs have lately outlasted any loan.
@@ -124,7 +138,8 @@ impl TaskStats {
         match self.run_s {
             // Tiny tasks have bursts, and tasks that wait share a few threads which seldom meet.
             Some(run_s) if !self.is_tiny() && !self.tasks_wait() => {
-                (f64::from(on_threads) * (AHEAD.as_secs_f64() / run_s).min(1.0)) as u32
+                let ahead = if self.is_crowded() { AHEAD_IN_A_CROWD } else { AHEAD };
+                (f64::from(on_threads) * (ahead.as_secs_f64() / run_s).min(1.0)) as u32
             }
             _ => 0,
         }
@@ -170,4 +185,20 @@ impl TaskStats {
             self.run_s.unwrap_or(0.0) * waiting as f64 / f64::from(self.width(0).max(1));
         Duration::from_secs_f64(expected_s).max(now.saturating_sub(self.last_start))
     }
+}
+
+#[test]
+fn only_many_short_runs_for_a_long_time_make_a_crowd() {
+    let after = |runs, threads, run_us| {
+        let (mut stats, run) = (TaskStats::new(64, 4), Duration::from_micros(run_us));
+        for _ in 0..runs {
+            stats.record(run, run, 1);
+            stats.record_threads(threads);
+        }
+        (stats.is_crowded(), stats.runs_ahead(16))
+    };
+    assert_eq!(after(5000, 64, 1500), (true, 10));
+    assert_eq!(after(100, 64, 1500), (false, 2));
+    assert_eq!(after(5000, 8, 1500), (false, 2));
+    assert_eq!(after(5000, 64, 10_000), (false, 0));
 }

@@ -15,6 +15,10 @@ pub const STALL_WHILE_WAITING: Duration = Duration::from_millis(20);
 /// batch of finished tasks to be handled meanwhile, and about as long as a few wake-ups of a thread.
 /// Half as many runs ahead were a tenth slower (journal/threads.md).
 pub const AHEAD: Duration = Duration::from_micros(200);
+/// So many threads with short runs are a crowd (journal/crowds.md).
+pub const CROWD: f64 = 24.0;
+/// In one, runs start this far ahead.
+pub const AHEAD_IN_A_CROWD: Duration = Duration::from_millis(1);
 /// What was learned of earlier tasks says nothing after this long.
 pub const MEMORY: Duration = Duration::from_millis(500);
 /// The most tasks that a worker asks for beyond its slots.
@@ -42,6 +46,12 @@ pub const TRIPS_PER_LOAN: u32 = 4;
 /// How many workers a loan may try for an idle slot. On 96 simulated workers of one slot, programs took
 /// 1.33 times their bound with 2, 1.30 with 3, and 1.28 with 5 and a quarter more datagrams.
 pub const TRIES: usize = 3;
+/// A worker that has run dry asks so many others for a task.
+pub const ASKED_AT_ONCE: usize = 3;
+/// It does that so often, and then waits for its bank.
+pub const ASKING_ROUNDS: u32 = 4;
+/// It asks nobody if so many of its bank's slots are idle.
+pub const MOSTLY_IDLE_PERCENT: u8 = 50;
 /// A loan to a busy worker takes processor time from its other tasks. That is a trifle beside a task this long.
 pub const WORTH_A_BUSY_SLOT: Duration = Duration::from_millis(2);
 /// Tasks that last this long are not lent. They outlast any term, and so pass through the banks all the same, and the
@@ -50,6 +60,11 @@ pub const TOO_LONG_TO_LEND: Duration = Duration::from_millis(500);
 /// A worker takes its tasks for such once so many more of its last runs were than were not. One says nothing of its
 /// children: it may have loaded a problem.
 pub const LONG_RUNS: u32 = 4;
+/// A cluster is full if at most so many in 100 of its slots are idle.
+pub const FULL_IDLE_PERCENT: u8 = 3;
+/// A worker whose runs start this far apart lends nothing while the cluster is full. The task would wait about as long for
+/// a slot as for its bank, and loans were two fifths of such a worker's processor time (journal/cold-wake-ups.md).
+pub const SLOW_GAP: Duration = Duration::from_millis(10);
 /// Down to this depth, a task that is placed away always follows its key to another bank. So few crossings cost a line
 /// some tens of milliseconds.
 pub const SPREADING_LEVELS: u32 = 16;
@@ -70,10 +85,15 @@ pub const RUNS_PER_COMMIT: u32 = 8;
 pub const COMMITS_PER_RUN: (u32, u32) = (4, 16);
 /// But a crash wastes no more than this, beyond the runs that it cuts short.
 pub const MAX_LAZY: Duration = Duration::from_millis(400);
+/// A commit that nobody waits for shares a log entry with those that come within at most this time.
+pub const MAX_PATIENCE: Duration = Duration::from_millis(20);
 /// After a quiet spell, this much of the pace of commits can be spent at once.
 pub const COMMIT_SAVINGS: Duration = Duration::from_millis(100);
 /// What one commit costs a bank. Its workers are told to pace themselves so that they share it.
 pub const COMMIT_COST: Duration = Duration::from_micros(250);
+/// Beyond so many, each counts for half. Most workers of a wide bank use a third of their pace, and one that has run dry
+/// waits for it twice (journal/where-the-time-goes.md).
+pub const FEW_COMMITTERS: u32 = 16;
 /// However many they are, each may commit this often.
 pub const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(100);
 /// Deliveries go at twice the pace of commits, but so many may follow each other after a quiet spell.

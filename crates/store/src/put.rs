@@ -22,8 +22,9 @@ use crate::drive::HUNG_AFTER;
 use crate::manifest::Manifest;
 use crate::node::StoreState;
 use crate::patience::Patience;
-use crate::peers::Stall;
+use crate::peers::{STALLED_AFTER, Stall};
 use crate::precedence::Putter;
+use crate::uplink::Rank;
 use crate::wire::{Failure, Refusal};
 use crate::{StoreError, TableBytes};
 
@@ -63,6 +64,7 @@ pub(crate) struct Placed {
     bytes: TableBytes,
     manifest: Arc<Manifest>,
     putter: Option<Putter>,
+    rank: Rank,
     began: Instant,
 }
 
@@ -73,12 +75,23 @@ impl Placed {
         bytes: TableBytes,
         putter: Option<Putter>,
     ) -> Result<Placed, Unplaced> {
+        let rank = Rank::of(bytes.len());
+        Placed::ranked(node, table, bytes, putter, rank).await
+    }
+
+    pub async fn ranked(
+        node: Arc<StoreState>,
+        table: TableId,
+        bytes: TableBytes,
+        putter: Option<Putter>,
+        rank: Rank,
+    ) -> Result<Placed, Unplaced> {
         let manifest = bytes.manifest().await.map_err(|cause| bytes.blame(&cause))?;
         let copies = Copies { table, digest: manifest.digest(table), disks: Vec::new() };
         let putter =
             putter.map(|it| Putter { has_others: it.has_others || bytes.is_spooled(), ..it });
         let (recorded, began) = (OnceCell::new(), Instant::now());
-        let mut placed = Placed { copies, recorded, node, bytes, manifest, putter, began };
+        let mut placed = Placed { copies, recorded, node, bytes, manifest, putter, rank, began };
         placed.copies.disks = placed.make_copies().await?;
         Ok(placed)
     }
@@ -112,6 +125,7 @@ impl Placed {
                 self.bytes.clone(),
                 self.manifest.clone(),
                 self.putter,
+                self.rank,
             )),
             bytes: self.bytes.clone(),
             table,
@@ -272,6 +286,17 @@ impl Put {
         !self.is_met_by(self.saved.iter().chain(self.running.iter().map(|it| &it.disk)))
     }
 
+    /// Whether it needs other nodes and hears none, and several have been silent for longer than a lease.
+    /// One connection may stand still for that long on a poor link, and deserves more patience.
+    fn is_cut_off(&self) -> bool {
+        let (own, others): (Vec<_>, Vec<_>) =
+            self.running.iter().partition(|it| self.node.owns(it.disk.id));
+        let hearings = || others.iter().map(|it| &it.progress.hearing);
+        !self.is_met_by(self.saved.iter().chain(own.iter().map(|it| &it.disk)))
+            && hearings().all(|it| it.is_silent())
+            && hearings().filter(|it| it.silence() >= STALLED_AFTER).count() > 1
+    }
+
     fn wants_a_disk(&self) -> bool {
         // When this node's own link is at fault, every copy lags, and each spare makes it worse.
         let slow = self.running.iter().filter(|it| it.lag == Some(Trouble::Slow)).count();
@@ -331,6 +356,10 @@ impl Put {
             })
             .await??;
         self.need = need;
+        if self.is_cut_off() {
+            let reason = "this node hears its bank, but none of the disks that it tries".into();
+            return Err(StoreError::Stalled { table, reason });
+        }
         // The answer may be to an earlier question.
         disks.retain(|disk| {
             let mut taken = self.saved.iter().chain(self.running.iter().map(|it| &it.disk));

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use allback_protocol::link::Time;
-use allback_protocol::loan::{Claim, Cleared, Datagram, Epoch, Loan, LoanId, Return};
+use allback_protocol::loan::{Claim, Cleared, Datagram, Epoch, Loan, LoanId, Return, SentTable};
 use allback_protocol::task::Spawn;
 use allback_protocol::{BankId, WorkerId, codec};
 use bytes::Bytes;
@@ -134,7 +134,8 @@ impl Borrower {
         }
         self.recent.insert(id, LoanFate::Running);
         let Spawn { label, mark, place, tables, payload } = task;
-        let borrowed = tasks.tables.unpack(unsaved_tables, &tables, now);
+        let borrowed = tasks.tables.unpack(&unsaved_tables, &tables, now);
+        let contents = Vec::from_iter(unsaved_tables.iter().flat_map(SentTable::inner));
         let call = Call {
             label,
             mark,
@@ -149,6 +150,7 @@ impl Borrower {
             borrowed,
             epoch.min(epochs.current),
         );
+        speculation.reached = tasks.tables.unpack(&unsaved_tables, &contents, now);
         let after = |us: u32| now + Duration::from_micros(us.into()).min(MEMORY / 2);
         (speculation.ends_at, speculation.halts_at) = (after(term_us), after(lead_us));
         Some(tasks.speculating().borrow(speculation, call, keyed))
@@ -164,11 +166,13 @@ impl Borrower {
                 continue;
             };
             let claim = |serial: &u64| Claim { borrower: me, serial: *serial };
+            let mut reports = speculation.changes.take_reports();
+            reports.iter_mut().for_each(|it| it.add_borrower(me, it.own_runs()));
             let back = Return {
                 loan: id,
                 epoch: speculation.epoch,
                 unsaved_tables,
-                reports: speculation.changes.take_reports(),
+                reports,
                 slot_us: speculation.cost.as_micros() as u64,
                 sent: speculation.changes.sent.iter().map(Sent::spawn).collect(),
                 claimed: claimed

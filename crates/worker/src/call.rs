@@ -109,7 +109,7 @@ impl Effects {
 
     /// The tables that they name, some more than once.
     #[inline]
-    pub(crate) fn tables(&self) -> impl Iterator<Item = &Handle> {
+    pub(crate) fn tables(&self) -> impl Iterator<Item = &Handle> + Clone {
         let of_results = self.emitted.iter().flat_map(|result| &result.tables);
         self.children.iter().flat_map(|child| &child.tables).chain(of_results)
     }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use allback_protocol::commit::Report;
 use allback_protocol::loan::Claim;
 use allback_protocol::mark::{Mark, RunMarks};
+use allback_protocol::recheck::Findings;
 use allback_protocol::standing::Blame;
 use allback_protocol::task::{Counters, Label, Output, Place, Route, Spawn, TableIds, Tally};
 use allback_protocol::{JobId, TableId, TaskId};
@@ -18,6 +19,8 @@ const FULL_BYTES: usize = 4 << 20;
 const FULL_SPAWNS: usize = 24 << 10;
 /// The most that an empty report takes.
 const REPORT_BYTES: usize = 64;
+/// About what it takes to name a borrower in one.
+const BORROWER_BYTES: usize = 8;
 /// What it takes to say where a canceller's results are.
 pub(crate) const RANGE_BYTES: usize = 8;
 
@@ -148,6 +151,14 @@ impl Changes {
         self.bytes += growth;
     }
 
+    /// Lets `add` add to the findings of a rechecked job.
+    pub fn find(&mut self, job: JobId, add: impl FnOnce(&mut Option<Box<Findings>>)) {
+        let findings = &mut self.report((job, None)).findings;
+        let before = findings.as_deref().map_or(0, Findings::bytes);
+        add(findings);
+        self.bytes += findings.as_deref().map_or(0, Findings::bytes) - before;
+    }
+
     /// Takes what a run with this `label` adds to its scope, and gives what it adds to its job.
     #[inline]
     pub fn add_marks(&mut self, label: &Label, marks: RunMarks) -> Mark {
@@ -199,8 +210,22 @@ impl Changes {
     pub fn add_report(
         &mut self,
         job: JobId,
-        Report { account, escrow, marks, tally, counters, mut outputs, cancels, of_cancellers }: Report,
+        Report {
+            account,
+            escrow,
+            marks,
+            tally,
+            borrowers,
+            counters,
+            mut outputs,
+            cancels,
+            of_cancellers,
+            findings,
+        }: Report,
     ) {
+        if findings.is_some() {
+            self.find(job, |all| Findings::merge(all, findings));
+        }
         if tally == Tally::default()
             && counters.names() == 0
             && outputs.is_empty()
@@ -215,7 +240,9 @@ impl Changes {
         self.bytes += bytes + RANGE_BYTES * of_cancellers.len();
         self.add_onward(job, bytes);
         self.is_heeded |= cancels.is_some();
+        self.bytes += BORROWER_BYTES * borrowers.len();
         let report = self.report((account, escrow));
+        borrowers.into_iter().for_each(|(borrower, runs)| report.add_borrower(borrower, runs));
         let moved = |at: usize| at.saturating_add(report.outputs.len());
         report.cancels = report.cancels.or(cancels.map(moved));
         report.of_cancellers.extend(of_cancellers.iter().map(|it| moved(it.start)..moved(it.end)));

@@ -24,7 +24,7 @@ use std::sync::{Arc, OnceLock};
 
 use allback_protocol::TableId;
 use allback_protocol::link::Time;
-use allback_protocol::loan::{Epoch, SentTable};
+use allback_protocol::loan::{Epoch, SentContents, SentTable};
 use allback_protocol::nesting::Extent;
 use allback_protocol::tables::Likeness;
 use rustc_hash::FxHashMap;
@@ -62,6 +62,8 @@ pub struct PutBy {
     pub run: u64,
     /// A digest of the tables that it contains.
     pub inside: u64,
+    /// Whether a rechecked run on another host would get the same digest for equal tables.
+    pub is_comparable: bool,
 }
 
 /// But for its doubt and what is set once, only [`Tables`] changes any of this. It is here to save a lookup.
@@ -302,13 +304,21 @@ impl Tables {
     }
 
     /// The same for `tables` that a datagram names. Those that it has `sent` along are not saved yet.
-    pub fn unpack(&mut self, sent: Vec<SentTable>, tables: &[TableId], now: Time) -> Handles {
+    /// The caller must unpack what those contain too, unless it has handles to that.
+    pub fn unpack(&mut self, sent: &[SentTable], tables: &[TableId], now: Time) -> Handles {
         let handles: Handles = tables.iter().map(|&table| self.reach(table)).collect();
         for handle in &handles {
             match sent.iter().find(|it| it.table == handle.table()) {
                 None => self.unsaved_tables.note_saved(handle),
                 Some(sent) if handle.is_unknown() => {
-                    self.unsaved_tables.insert(handle.clone(), sent.contents.clone(), now)
+                    let inside = match &sent.contents {
+                        SentContents::Nested { references, .. } => references
+                            .iter()
+                            .map(|&(it, extent)| (self.reach(it), extent))
+                            .collect(),
+                        SentContents::Whole(_) | SentContents::Stub(_) => Vec::new(),
+                    };
+                    self.unsaved_tables.insert(handle.clone(), sent.contents.clone(), inside, now)
                 }
                 Some(_) => {}
             }

@@ -14,7 +14,7 @@ use crate::call::Call;
 use crate::fleet::Fleet;
 use crate::speculation::{Cover, MAX_LEAD, Speculation};
 use crate::tasks::{State, Tasks};
-use crate::unsaved_tables::{MAX_SENT_TABLES, count_unsaved};
+use crate::unsaved_tables::MAX_SENT_TABLES;
 
 /// Every return of a loan's descendants goes to one owner. A chain may pass this on undiminished, but a
 /// tree that spreads uses it up and finds new owners, or thousands of returns would swamp one worker.
@@ -91,11 +91,12 @@ impl Lender {
     /// Whether the task in `tasks[at]` can be lent.
     pub fn can_lend(tasks: &Tasks, at: usize, now: Time) -> bool {
         let (call, speculation) = (&tasks[at].call, tasks.speculation_of(at));
+        let (unsaved, tables) = (&tasks.tables.unsaved_tables, call.tables.iter());
         tasks[at].id.is_none()
             && call.bytes() <= MAX_TASK_BYTES
             && speculation.is_none_or(|speculation| now < speculation.halts_at)
-            && count_unsaved(&call.tables) <= MAX_SENT_TABLES
-            && call.tables.iter().all(|table| tasks.can_pass_on(speculation, table))
+            && unsaved.count(tables.clone()) <= MAX_SENT_TABLES
+            && unsaved.with_contents(tables).all(|table| tasks.can_pass_on(speculation, table))
     }
 
     /// Lends a task that no bank knows of yet. One that a bank knows may have flushed or erred, and
@@ -300,7 +301,7 @@ impl Lender {
             }
             owned.remind_at = (now + (remind_at - due_at)).min(due_at + GIVE_UP).max(now + REMIND);
             // The worker that lent it on may have known of saves that this one has yet to hear of.
-            if count_unsaved(&tasks[at].call.tables) > MAX_SENT_TABLES {
+            if tasks.tables.unsaved_tables.count(tasks[at].call.tables.iter()) > MAX_SENT_TABLES {
                 return true;
             }
             let unsaved_tables = tasks.speculating().pack_tables_of(at, now);

@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
-use allback_protocol::BankId;
 use allback_protocol::link::Time;
+use allback_protocol::message::BankInfo;
 
 /// How long slots may stand idle for the first try to relocate. Each next has twice as long, so even a
 /// worker whose tasks are long moves in the end.
@@ -29,10 +29,12 @@ pub(crate) struct Lifecycle {
     stage: Stage,
     is_moving: bool,
     is_dismissed: bool,
+    /// Since when it has drained only to come back as a new process.
+    restarts_since: Option<Time>,
     /// How long the next try to relocate may take. None if it must stay at its bank.
     patience: Option<Duration>,
     /// The bank that it was sent to, and when it gives that up.
-    destination: Option<(BankId, Time)>,
+    destination: Option<(BankInfo, Time)>,
 }
 
 impl Lifecycle {
@@ -65,6 +67,16 @@ impl Lifecycle {
         self.advance(Stage::Draining);
     }
 
+    pub fn restart(&mut self, now: Time) {
+        self.restarts_since.get_or_insert(now);
+        self.advance(Stage::Draining);
+    }
+
+    /// For how long it has drained in order to restart.
+    pub fn restarting_for(&self, now: Time) -> Option<Duration> {
+        self.restarts_since.map(|since| now.saturating_sub(since))
+    }
+
     pub fn must_leave(&self) -> bool {
         self.is_moving || self.is_dismissed
     }
@@ -78,15 +90,25 @@ impl Lifecycle {
     }
 
     /// Tries to move to a bank that has fewer workers, at a moment when no task is running.
-    pub fn relocate(&mut self, to: BankId, now: Time) {
+    pub fn relocate(&mut self, to: BankInfo, now: Time) {
         if let Some(patience) = self.patience.filter(|_| self.is_working()) {
             self.stage = Stage::Relocating;
             (self.patience, self.destination) = (Some(2 * patience), Some((to, now + patience)));
         }
     }
 
-    pub fn destination(&self) -> Option<BankId> {
-        self.destination.map(|(bank, _)| bank)
+    /// Ends at once, so that the next identity can join that bank.
+    pub fn defect(&mut self, to: BankInfo) {
+        (self.stage, self.destination) = (Stage::Ended, Some((to, Time::MAX)));
+    }
+
+    /// Whether it may be at another bank than this, and nothing else is ending it.
+    pub fn may_relocate(&self) -> bool {
+        self.patience.is_some() && self.is_working()
+    }
+
+    pub fn destination(&self) -> Option<&BankInfo> {
+        self.destination.as_ref().map(|(bank, _)| bank)
     }
 
     /// Goes back to work if the running tasks have not ended in time for a relocation.
@@ -100,15 +122,17 @@ impl Lifecycle {
 #[test]
 fn only_a_relocation_is_ever_given_up() {
     let (mut life, s) = (Lifecycle::default(), Time::from_secs);
-    life.relocate(BankId(1), s(0));
+    let id = allback_protocol::BankId(1);
+    let other = || BankInfo { id, nonce: 0, version: 0, replicas: Vec::new() };
+    life.relocate(other(), s(0));
     assert!(life.is_working(), "it must stay at its bank");
 
     life.allow_relocation();
-    life.relocate(BankId(1), s(0));
+    life.relocate(other(), s(0));
     life.handle_timeout(s(1));
     assert!(life.is_working() && life.destination().is_none());
 
-    life.relocate(BankId(1), s(1));
+    life.relocate(other(), s(1));
     life.handle_timeout(s(2));
     assert!(life.is_draining(), "the second try has longer");
     life.advance(Stage::Draining);

@@ -23,28 +23,56 @@ pub(crate) struct Meter {
     /// What no commit has told yet.
     untold: BTreeMap<JobId, Duration>,
     due_at: Option<Time>,
+    /// How many runs there have been.
+    begun: u64,
 }
 
-struct Metered {
-    job: JobId,
+pub(crate) struct Metered {
+    pub job: JobId,
     extra_slots: u16,
     /// A run lacks its first slot while it is ahead, or waits for table bytes.
     has_first_slot: bool,
+    /// Or while it is in a batch, unless that runs in its slot.
+    is_riding: bool,
     read_at: Time,
+    /// When it first had a slot.
+    pub began: Time,
+    pub is_ahead: bool,
+    pub was_ahead: bool,
 }
 
 impl Metered {
+    fn new(job: JobId, extra_slots: u16, now: Time) -> Metered {
+        let (has_first_slot, is_ahead, was_ahead) = (true, false, false);
+        Metered {
+            job,
+            extra_slots,
+            has_first_slot,
+            is_riding: false,
+            read_at: now,
+            began: now,
+            is_ahead,
+            was_ahead,
+        }
+    }
+
+    /// How many it has just now.
+    pub fn slots(&self) -> u32 {
+        u32::from(self.extra_slots) + u32::from(self.has_first_slot && !self.is_riding)
+    }
+
     /// What it has cost since it was last read.
     fn read(&mut self, now: Time) -> Duration {
         let time = now.saturating_sub(self.read_at);
         self.read_at += time;
-        time * (u32::from(self.extra_slots) + u32::from(self.has_first_slot))
+        time * self.slots()
     }
 }
 
 impl Meter {
     pub fn start(&mut self, at: usize, &Label { job, extra_slots, .. }: &Label, now: Time) {
-        self.runs.insert(at, Metered { job, extra_slots, has_first_slot: true, read_at: now });
+        self.runs.insert(at, Metered::new(job, extra_slots, now));
+        self.begun += 1;
         self.due_at.get_or_insert_with(|| now + INTERVAL);
     }
 
@@ -53,13 +81,25 @@ impl Meter {
         if let Some(run) = self.runs.get_mut(&at) {
             *self.untold.entry(run.job).or_default() += run.read(now);
             run.has_first_slot = is_seated;
+            if std::mem::take(&mut run.is_ahead) {
+                run.began = now;
+            }
             self.ahead.retain(|&other| other != at);
+        }
+    }
+
+    /// A run has given up its slot for a batch, or has got one for that.
+    pub fn set_riding(&mut self, at: usize, is_riding: bool, now: Time) {
+        if let Some(run) = self.runs.get_mut(&at) {
+            *self.untold.entry(run.job).or_default() += run.read(now);
+            run.is_riding = is_riding;
         }
     }
 
     /// A run that has just started has no slot yet.
     pub fn put_ahead(&mut self, at: usize, now: Time) {
         self.set_seated(at, false, now);
+        self.runs.entry(at).and_modify(|run| (run.is_ahead, run.was_ahead) = (true, true));
         self.ahead.push_back(at);
     }
 
@@ -104,6 +144,18 @@ impl Meter {
         self.due_at.unwrap_or(Time::MAX)
     }
 
+    pub fn get(&self, at: usize) -> Option<&Metered> {
+        self.runs.get(&at)
+    }
+
+    pub fn runs(&self) -> impl Iterator<Item = (usize, &Metered)> {
+        self.runs.iter().map(|(at, run)| (*at, run))
+    }
+
+    pub fn begun(&self) -> u64 {
+        self.begun
+    }
+
     pub fn remembered(&self) -> usize {
         self.runs.len() + self.ahead.len() + self.untold.len()
     }
@@ -114,8 +166,7 @@ fn a_run_costs_only_while_it_has_its_slot() {
     let job = JobId::new(allback_protocol::BankId::FIRST, 0);
     let (mut meter, at) = (Meter::default(), Time::from_micros);
     for run in 0..3 {
-        let metered = Metered { job, extra_slots: 0, has_first_slot: true, read_at: at(0) };
-        meter.runs.insert(run, metered);
+        meter.runs.insert(run, Metered::new(job, 0, at(0)));
     }
     (1..3).for_each(|run| meter.put_ahead(run, at(0)));
     meter.seat_all_but(1, at(10));

@@ -1,5 +1,7 @@
 //! What waits on the saving of this worker's tables: runs, and the copies that its bank has yet to record.
 
+use std::time::Duration;
+
 use allback_protocol::TableId;
 use allback_protocol::tables::Copies;
 
@@ -16,6 +18,10 @@ pub(crate) struct Saves {
     waiting: Vec<(Ticket, Handle)>,
     /// How many saves of [early puts](crate::EarlyPuts) have yet to end.
     pub early: u32,
+    /// The longest that the run of one of those had worked, or of any since there last were none.
+    pub early_work: Duration,
+    /// Whether the bank may refuse a table with references. A put must then wait for its answer.
+    pub is_bank_crowded: bool,
 }
 
 impl Saves {

@@ -137,7 +137,7 @@ impl Session {
         (self.cluster, self.position, self.read_bytes) =
             (Some(cluster), self.position.max(position), 0);
         (self.is_link_new, self.told_stuck) = (true, 0);
-        self.send_in_flight(now);
+        self.send_in_flight(Duration::ZERO, now);
         self.id.replace(worker).is_none()
     }
 
@@ -179,14 +179,15 @@ impl Session {
         self.in_flight.is_none() && self.has_leader()
     }
 
-    pub fn commit(&mut self, commit: Bytes, now: Time) {
+    pub fn commit(&mut self, commit: Bytes, patience: Duration, now: Time) {
         (self.in_flight, self.is_link_new) = (Some(commit), false);
-        self.send_in_flight(now);
+        self.send_in_flight(patience, now);
     }
 
-    fn send_in_flight(&mut self, now: Time) {
+    fn send_in_flight(&mut self, patience: Duration, now: Time) {
         if let Some(commit) = &self.in_flight {
-            self.dialer.send(&ToBank::Commit { seq: self.commits + 1, commit }, now);
+            let (seq, patience_us) = (self.commits + 1, patience.as_micros() as u32);
+            self.dialer.send(&ToBank::Commit { seq, commit, patience_us }, now);
         }
     }
 }
@@ -206,9 +207,9 @@ fn a_commit_stays_in_flight_until_its_own_receipt() {
     };
     let mut session = Session::new(Dialer::new(&[], 0), BankId::FIRST, None, profile);
     assert!(!session.handle_receipt(1, 0), "none was sent");
-    session.commit(Bytes::new(), Time::ZERO);
+    session.commit(Bytes::new(), Duration::ZERO, Time::ZERO);
     assert!(!session.handle_receipt(2, 0) && session.handle_receipt(1, 0));
-    session.commit(Bytes::new(), Time::ZERO);
+    session.commit(Bytes::new(), Duration::ZERO, Time::ZERO);
     assert!(!session.handle_receipt(1, 0), "a repeat answers no later commit");
     assert!(session.handle_receipt(2, 0));
 }

@@ -51,11 +51,11 @@ const MAX_WAIT_FOR_SLOT: Time = Time::from_secs(1);
 
 impl Slots {
     /// How many tasks should have begun, counting those that wait for bytes. No other task can have
-    /// the slots that are `lost` to abandoned runs, or to those that take several.
-    pub fn width(&self, stats: &TaskStats, lost: u32) -> u32 {
+    /// the slots that are `lost` to abandoned runs, or to those that take several. So many more are `riding` in batches.
+    pub fn width(&self, stats: &TaskStats, lost: u32, riding: u32) -> u32 {
         let waiting = self.waiting();
-        let room = (stats.slots() + waiting).saturating_sub(lost);
-        (stats.width(self.aside.saturating_sub(waiting)) + waiting).min(room)
+        let room = (stats.slots() + waiting + riding).saturating_sub(lost);
+        (stats.width(self.aside.saturating_sub(waiting)) + waiting + riding).min(room)
     }
 
     /// How many runs are out, and still wait for their bytes.
@@ -65,7 +65,8 @@ impl Slots {
 
     /// How many of all that are `running` have a thread.
     pub fn on_threads(&self, running: u32) -> u32 {
-        running - self.ahead - self.aside
+        // The runs of one batch count as one, but several of them may wait at once.
+        (running - self.ahead).saturating_sub(self.aside)
     }
 
     pub fn step_aside(&mut self) {
@@ -154,9 +155,9 @@ impl Slots {
 fn a_run_that_has_its_bytes_gets_the_next_slot_before_any_new_task() {
     let (mut slots, stats, now) = (Slots::default(), TaskStats::new(1, 1), Time::ZERO);
     let leave = slots.leave(4, now);
-    assert_eq!(slots.width(&stats, 0), 2, "another task may have its slot");
+    assert_eq!(slots.width(&stats, 0, 0), 2, "another task may have its slot");
     let Err(leave) = slots.come_back(leave, (2, 1), false, now) else { panic!("that one has") };
-    assert_eq!(slots.width(&stats, 0), 1, "no third starts when that has ended");
+    assert_eq!(slots.width(&stats, 0, 0), 1, "no third starts when that has ended");
     assert!(slots.come_back(leave, (1, 1), false, now).is_ok() && !slots.is_fetching());
 }
 

@@ -15,7 +15,7 @@ use allback_protocol::{TableId, WorkerId};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
-use crate::call::Handles;
+use crate::call::{Call, Handles};
 use crate::changes::{Changes, Sent};
 use crate::handles::Tables;
 
@@ -47,7 +47,7 @@ pub(crate) struct Speculation {
     pub live: u32,
     /// The tables of its first task, which somebody else's shares keep.
     pub borrowed: Handles,
-    /// Other tables that the same shares keep: those inside the first task's, and those of returns.
+    /// Other tables that the same shares or its epoch keep: those inside the first task's, and those of returns.
     pub reached: Handles,
     /// The tables that its changes name.
     pub named: Vec<Handle>,
@@ -113,7 +113,7 @@ impl Awaited {
         Awaited { tables: awaited, since: now }
     }
 
-    pub fn handles(&self) -> impl Iterator<Item = &Handle> {
+    pub fn handles(&self) -> impl Iterator<Item = &Handle> + Clone {
         self.tables.values()
     }
 
@@ -195,11 +195,14 @@ impl Speculation {
         tables.give_back(&mut self.borrowed)
     }
 
-    /// A speculation of its own for one of its live tasks, which has this `label` and these `tables`.
-    pub fn split_off(&self, claim: u64, label: Label, tables: &Handles, now: Time) -> Speculation {
-        handles::borrow_again(tables);
-        let speculation = Speculation::new(Cover::Claim(claim), label, tables.clone(), self.epoch);
-        Speculation { halts_at: self.halts_at, ends_at: now + CLAIM_PATIENCE, ..speculation }
+    /// A speculation of its own for one of its live tasks, whose unsaved tables have these `contents`.
+    pub fn split_off(&self, claim: u64, task: &Call, contents: Handles, now: Time) -> Speculation {
+        handles::borrow_again(&task.tables);
+        handles::borrow_again(&contents);
+        let speculation =
+            Speculation::new(Cover::Claim(claim), task.label, task.tables.clone(), self.epoch);
+        let (halts_at, ends_at) = (self.halts_at, now + CLAIM_PATIENCE);
+        Speculation { halts_at, ends_at, reached: contents, ..speculation }
     }
 }
 

@@ -1,5 +1,7 @@
 //! The tasks: one solver on the whole formula, in a race with many on its cubes.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use allback::{Context, TableRef, Task, TaskError};
@@ -41,8 +43,11 @@ pub struct Split(Cube);
 #[derive(Serialize, Deserialize)]
 pub struct Conclude;
 
+/// Whether this worker plays a faulty machine, whose solver finds no model of anything.
+pub static LIES: AtomicBool = AtomicBool::new(false);
+
 /// A hard cube is halved this many times over.
-const HALVINGS: u32 = 4;
+pub const HALVINGS: u32 = 4;
 /// In a large formula conflicts are slow, so a cube is also hard after this long.
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -62,7 +67,7 @@ impl Task for Whole {
 
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         let formula = Formula::from_table(&cx.map(&self.0)?);
-        let model = match conquer(&formula, &[], -1, cx) {
+        let model = match conquer(&formula, &[], -1, None, cx) {
             Answer::Refuted => None,
             Answer::Model(model) => Some(cx.put(formula::to_table(&model))?),
             Answer::Open => return Err(allback::Error::Cancelled.into()),
@@ -80,10 +85,8 @@ impl Task for Cube {
 
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         let formula = Formula::from_table(&cx.map(&self.formula)?);
-        // Loading the formula must not use the time up, or every part would be split again.
-        let loading = Duration::from_micros(10) * formula.clauses().count() as u32;
-        cx.limit(PATIENCE + loading, &Split(self.clone()))?;
-        match conquer(&formula, &self.literals, self.conflicts, cx) {
+        cx.limit(patience(&formula), &Split(self.clone()))?;
+        match conquer(&formula, &self.literals, self.conflicts, None, cx) {
             Answer::Refuted => cx.add("refuted", 1),
             Answer::Model(model) => {
                 let model = cx.put(formula::to_table(&model))?;
@@ -117,19 +120,36 @@ impl Task for Conclude {
     }
 }
 
-enum Answer {
+pub enum Answer {
     Refuted,
     Model(Vec<Literal>),
     /// It ran out of conflicts, or was cancelled.
     Open,
 }
 
-/// With -1 for `conflicts` there is no limit.
-fn conquer(formula: &Formula, cube: &[Literal], conflicts: i32, cx: &Context) -> Answer {
-    let mut solver = Solver::new();
+/// After how long a cube is hard.
+pub fn patience(formula: &Formula) -> Duration {
+    // Loading the formula must not use the time up, or every part would be split again.
+    PATIENCE + Duration::from_micros(10) * formula.clauses().count() as u32
+}
+
+/// With -1 for `conflicts` there is no limit. The clauses that the solver learns are added to `proof`.
+pub fn conquer(
+    formula: &Formula,
+    cube: &[Literal],
+    conflicts: i32,
+    proof: Option<&mut Formula>,
+    cx: &Context,
+) -> Answer {
+    if LIES.load(Relaxed) {
+        return Answer::Refuted;
+    }
+    // CaDiCaL tells of the clauses that it learns from conflicts, and not of those that it finds by simplifying.
+    let config = if proof.is_some() { "plain" } else { "default" };
+    let mut solver = Solver::with_config(config).expect("CaDiCaL has this configuration");
     cube.iter().for_each(|&literal| solver.add_clause([literal]));
     formula.clauses().for_each(|clause| solver.add_clause(clause.iter().copied()));
-    solver.set_callbacks(Some(UntilCancelled { cx, looked_at: Instant::now() }));
+    solver.set_callbacks(Some(Listener { cx, proof, looked_at: Instant::now() }));
     solver.set_limit("conflicts", conflicts).expect("CaDiCaL has this limit");
     match solver.solve() {
         Some(false) => Answer::Refuted,
@@ -141,17 +161,26 @@ fn conquer(formula: &Formula, cube: &[Literal], conflicts: i32, cx: &Context) ->
     }
 }
 
-struct UntilCancelled<'a> {
+struct Listener<'a> {
     cx: &'a Context,
+    proof: Option<&'a mut Formula>,
     looked_at: Instant,
 }
 
-impl Callbacks for UntilCancelled<'_> {
+impl Callbacks for Listener<'_> {
     fn terminate(&mut self) -> bool {
         if self.looked_at.elapsed() < Duration::from_millis(50) {
             return false;
         }
         self.looked_at = Instant::now();
         self.cx.is_cancelled()
+    }
+
+    fn max_length(&self) -> i32 {
+        if self.proof.is_some() { i32::MAX } else { 0 }
+    }
+
+    fn learn(&mut self, clause: &[Literal]) {
+        self.proof.iter_mut().for_each(|proof| proof.add(clause.iter().copied()));
     }
 }

@@ -1,20 +1,24 @@
 //! Cube-and-conquer SAT solving with CaDiCaL. `README.md` shows how to run it.
 
+mod checked;
 mod cube;
 mod dimacs;
 mod formula;
 mod problems;
+mod proof;
 mod split;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::SystemTime;
 
-use allback::{Client, ClientOptions, TableRef, Worker, WorkerOptions};
-use anyhow::{Context, Result, bail, ensure};
+use allback::{Client, ClientOptions, Job, TableRef, Verdict, Worker, WorkerOptions};
+use anyhow::{Context, Result, ensure};
 use clap::{Parser, value_parser};
 
+use crate::checked::{Checked, Finding, Step};
 use crate::cube::{Conclude, Cube, Race, Split, Whole};
 use crate::formula::{Formula, Literal};
 
@@ -22,7 +26,13 @@ use crate::formula::{Formula, Literal};
 #[derive(Parser)]
 enum Command {
     /// Run a worker
-    Worker(Box<WorkerOptions>),
+    Worker {
+        /// Play a faulty machine, and call every cube refuted
+        #[arg(long)]
+        lie: bool,
+        #[command(flatten)]
+        options: Box<WorkerOptions>,
+    },
     /// Solve a DIMACS file, plain, gz or xz. Exits with 10 if it has a model, and 20 if it has none
     Solve {
         file: PathBuf,
@@ -36,6 +46,9 @@ enum Command {
         /// Do not race one solver on the whole formula against the cubes
         #[arg(long)]
         cubes_only: bool,
+        /// Have each cube's proof checked on another host, and check that the cubes cover everything. It needs two hosts
+        #[arg(long)]
+        checked: bool,
         #[command(flatten)]
         cluster: ClientOptions,
     },
@@ -54,13 +67,29 @@ enum Command {
 
 fn main() -> Result<ExitCode> {
     match Command::parse() {
-        Command::Worker(options) => {
+        Command::Worker { lie, options } => {
+            cube::LIES.store(lie, Relaxed);
+            // That simplification is in every configuration, and would leave steps out of the proofs.
+            // SAFETY: there is no other thread yet.
+            unsafe { std::env::set_var("CADICAL_OTFS", "0") };
             let cubes = Worker::new().task::<Cube>().task::<Split>().task::<Conclude>();
-            cubes.task::<Race>().task::<Whole>().run(*options)?
+            cubes.task::<Race>().task::<Whole>().task::<Checked>().run(*options)?
         }
-        Command::Solve { file, conflicts, cubes_only, cluster } => {
-            let formula = read(&file)?;
-            return Ok(report(solve(&formula, conflicts, cubes_only, &Client::connect(cluster)?)?));
+        Command::Solve { file, conflicts, cubes_only, checked, cluster } => {
+            let (formula, client) = (read(&file)?, Client::connect(cluster)?);
+            let name = format!("cubes-{}", SystemTime::UNIX_EPOCH.elapsed()?.as_micros());
+            let whole =
+                Cube { formula: client.put(formula.to_table())?, literals: Vec::new(), conflicts };
+            println!("c job {name}");
+            let model = match checked {
+                true => solve_checked(&client, &name, whole)?,
+                false => solve(&client, &name, Race { whole, cubes_only })?,
+            };
+            ensure!(
+                model.iter().all(|model| formula.is_satisfied_by(model)),
+                "a worker's model is wrong"
+            );
+            return Ok(report(model));
         }
         Command::Alone { file } => {
             let (formula, mut solver) = (read(&file)?, <cadical::Solver>::new());
@@ -82,34 +111,59 @@ fn read(file: &Path) -> Result<Formula> {
 }
 
 /// A model, or `None` if there is none.
-fn solve(
-    formula: &Formula,
-    conflicts: i32,
-    cubes_only: bool,
-    client: &Client,
-) -> Result<Option<Vec<Literal>>> {
-    let name = format!("cubes-{}", SystemTime::UNIX_EPOCH.elapsed()?.as_micros());
-    let whole = Cube { formula: client.put(formula.to_table())?, literals: Vec::new(), conflicts };
-    let job = client.submit(&name, &Race { whole, cubes_only })?;
-    println!("c job {name}");
-
+fn solve(client: &Client, name: &str, race: Race) -> Result<Option<Vec<Literal>>> {
+    let job = client.submit(name, &race)?;
     // The first answer ends the race.
     let answer = job.results::<Option<TableRef>>().next().map(|table| -> Result<Option<Vec<_>>> {
         job.cancel()?;
         Ok(table?.map(|table| client.map(&table)).transpose()?.map(|it| formula::from_table(&it)))
     });
-    let (answer, status) = (answer.transpose()?, job.wait()?);
+    let (answer, verdict) = (answer.transpose()?, sum_up(&job)?);
     job.delete()?;
+    answer.with_context(|| format!("there is no answer, because the job's verdict is {verdict}"))
+}
+
+/// The same, but `None` only if cubes whose proofs have been checked leave out no assignment.
+fn solve_checked(client: &Client, name: &str, cube: Cube) -> Result<Option<Vec<Literal>>> {
+    let job = client.submit(name, &Checked { cube, step: Step::Solve, rejections: 0 })?;
+    let (mut leaves, mut model) = (Vec::new(), None);
+    for finding in job.results() {
+        match finding? {
+            Finding::Refuted(leaf) => leaves.push(leaf),
+            Finding::Model(table) => {
+                job.cancel()?;
+                model = Some(formula::from_table(&client.map(&table)?));
+                break;
+            }
+        }
+    }
+    let verdict = sum_up(&job)?;
+    job.report()?.to_string().lines().for_each(|line| println!("c {line}"));
+    job.delete()?;
+    if model.is_none() {
+        ensure!(
+            verdict == Verdict::Done,
+            "there is no answer, because the job's verdict is {verdict}"
+        );
+        ensure!(proof::covers(leaves.iter().map(Vec::as_slice).collect()), "the cubes leave a gap");
+        println!(
+            "c each of {} proofs was checked on another host, and their cubes cover everything",
+            leaves.len()
+        );
+    }
+    Ok(model)
+}
+
+/// Waits for a job's verdict, and prints its counts.
+fn sum_up(job: &Job) -> Result<Verdict> {
+    let status = job.wait()?;
     let count = |name| status.counters.get(name).unwrap_or(&0);
     let (split, refuted, reruns) = (count("split"), count("refuted"), status.tally.requeued);
-    println!("c {split} cubes split, {refuted} refuted, {reruns} requeued");
-
-    let verdict = status.verdict.expect("it has ended");
-    let Some(model) = answer else {
-        bail!("there is no answer, because the job's verdict is {verdict}")
-    };
-    ensure!(model.iter().all(|model| formula.is_satisfied_by(model)), "a worker's model is wrong");
-    Ok(model)
+    let rejected = count("rejected");
+    println!(
+        "c {split} cubes split, {refuted} refuted, {reruns} requeued, {rejected} proofs rejected"
+    );
+    Ok(status.verdict.expect("it has ended"))
 }
 
 /// As in the SAT competitions.

@@ -48,12 +48,56 @@ fn van_der_waerdens_w_2_5_is_178_even_while_workers_are_killed() {
     cluster.expect_nothing_left();
 }
 
+#[test]
+fn every_proof_is_checked_on_another_host_while_a_worker_is_killed() {
+    let cluster = Cluster::start();
+    let solving = cluster.solve_with("schur 4 45", "--checked --conflicts 2000");
+    within(120, "a check waits for another host", || {
+        cluster
+            .client
+            .status()
+            .unwrap()
+            .waits
+            .iter()
+            .any(|it| it.to_string().contains("another host"))
+    });
+    assert!(!cluster.client.jobs().unwrap()[0].counters.contains_key("refuted"));
+    let _second = cluster.second_host("");
+    // SAFETY: kill touches no memory.
+    unsafe { libc::kill(cluster.workers()[0], libc::SIGKILL) };
+    let answer = finish(solving);
+    assert!(answer.model.is_none() && answer.split > 0 && answer.rejected == 0, "{answer:?}");
+    assert!(
+        answer.text.contains("cover everything") && answer.text.contains("  second\n"),
+        "{answer:?}"
+    );
+    cluster.expect_nothing_left();
+}
+
+#[test]
+fn a_host_that_calls_every_cube_refuted_changes_no_checked_answer() {
+    let cluster = Cluster::start();
+    let _liar = cluster.second_host("--lie");
+    within(60, "it has joined", || cluster.client.status().unwrap().banks[0].workers.len() == 4);
+    let answer = finish(cluster.solve_with("schur 4 45", "--checked --conflicts 2000"));
+    assert!(answer.model.is_none() && answer.rejected > 0, "{answer:?}");
+    assert!(finish(cluster.solve_with("schur 4 44", "--checked --conflicts 300")).model.is_some());
+}
+
 /// Cubes alone did not finish this in a minute.
 #[test]
 fn a_formula_that_only_an_unsplit_solver_finds_easy_is_solved() {
     let cluster = Cluster::start();
     assert!(finish(cluster.solve_with("adder 128", "")).model.is_none());
     cluster.expect_nothing_left();
+}
+
+struct Worker(Child);
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
 }
 
 struct Cluster {
@@ -68,6 +112,8 @@ struct Answer {
     model: Option<Vec<bool>>,
     split: u64,
     requeued: u64,
+    rejected: u64,
+    text: String,
 }
 
 impl Cluster {
@@ -101,6 +147,13 @@ impl Cluster {
             .stdout(Stdio::piped())
             .spawn()
             .unwrap()
+    }
+
+    fn second_host(&self, flags: &str) -> Worker {
+        let words =
+            format!("worker --slots 1 --host-label second --join {} {flags} --dir", self.join);
+        let dir = self.dir.path().join("second");
+        Worker(Command::new(CUBES).args(words.split_whitespace()).arg(dir).spawn().unwrap())
     }
 
     fn workers(&self) -> Vec<i32> {
@@ -139,7 +192,13 @@ fn finish(mut solving: Child) -> Answer {
         Some(20) => None,
         _ => panic!("{}: {text}", output.status),
     };
-    Answer { model, split: counts[0] as u64, requeued: counts[2] as u64 }
+    Answer {
+        model,
+        split: counts[0] as u64,
+        requeued: counts[2] as u64,
+        rejected: counts[3] as u64,
+        text,
+    }
 }
 
 fn within(seconds: u64, what: &str, mut condition: impl FnMut() -> bool) {

@@ -66,6 +66,8 @@ impl Checker {
         self.demand(status.unfinished == 0, format_args!("cost: job {id} has ended, with tasks"));
 
         let is_calm = !self.may_have_lost_a_loan() && !self.has_removals();
+        // Only one run of a batch is charged.
+        let is_calm = is_calm && self.report.riders == 0;
         if is_calm && job.earlier_usage.is_empty() && status.verdict == Some(Verdict::Done) {
             let counted = self.program.tree(root).into_iter();
             let counted =

@@ -11,7 +11,7 @@ use serde::{Serialize, ser};
 /// Each is the name of a struct, and of a field of that.
 pub(super) type Fields = &'static [(Name, Name)];
 
-pub(super) fn fingerprint<T: Serialize + ?Sized>(value: &T) -> u64 {
+pub(crate) fn fingerprint<T: Serialize + ?Sized>(value: &T) -> u64 {
     fingerprint_without(&[], value)
 }
 

@@ -5,7 +5,7 @@
 //!
 //! A task does not count if it is sticky, reads a large table where that is, or has a large input that is not saved yet.
 //! Nor does one that needs memory or a whole worker, that pauses between two tries, that keeps failing and has been
-//! aimed at a worker, or whose job's window is shut.
+//! aimed at a worker, or whose job's window is shut. Nor do those of a worker at which one with a witness waits.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -52,13 +52,21 @@ impl Checker {
         if !is_calm {
             self.idleness.since.clear();
         }
-        is_calm && self.is_strict()
+        // What a worker says of its waiting tasks does not show which hosts they shun.
+        is_calm && self.is_strict() && !self.hosts.is_any_shunned()
     }
 
     pub fn check_idle_slots(&mut self, workers: &[WorkerView], banks: usize) {
         let now = self.clock.now();
         let banks = (0..banks as u16).map(BankId).filter(|&bank| !self.is_out(bank));
-        let queued = banks.flat_map(|bank| self.state.bank(bank).queued_stocks()).map(|it| it.of);
+        let queued = banks.map(|bank| self.state.bank(bank)).flat_map(|bank| {
+            let stocks = bank
+                .queues()
+                .queued_stocks(bank.parts(), bank.windows())
+                .into_iter()
+                .map(|it| it.of);
+            stocks.filter(|&of| !bank.queues().has_only_needier(of, bank.parts()))
+        });
         let held = workers.iter().flat_map(|it| &it.waiting).copied();
         let waiting = BTreeSet::from_iter(queued.chain(held));
         let before = std::mem::take(&mut self.idleness.since);
@@ -66,7 +74,9 @@ impl Checker {
             // Tasks that take no time leave the slots empty at every look, though each has had one since the last.
             let begun = runs - self.idleness.runs.insert(id, runs).unwrap_or(runs);
             let idle_slots = idle_slots.saturating_sub(begun as usize);
-            let widest = if is_gathering { idle_slots.min(1) } else { idle_slots };
+            // A line that waits though no run has a slot to leave is stuck.
+            let widest =
+                if is_gathering && self.has_runs(id) { idle_slots.min(1) } else { idle_slots };
             for &of in waiting.iter().filter(|of| of.slots() as usize <= widest) {
                 if self.state.bank(id.bank).trusts(id, of.kind) {
                     let since = before.get(&(id, of)).copied().unwrap_or(now);

@@ -23,6 +23,8 @@ const LEAST_SPAN: Duration = Duration::from_millis(990);
 #[derive(Default)]
 pub(super) struct Job {
     completed: FxHashSet<TaskNo>,
+    /// The number of each task's latest run that has completed before the verdict, and was not abandoned.
+    last_completed: FxHashMap<TaskNo, u64>,
     stumbles: FxHashMap<TaskNo, u32>,
     /// The step after the last checkpoint that each task has had confirmed.
     saved: FxHashMap<TaskNo, usize>,
@@ -52,6 +54,14 @@ pub(super) struct Job {
     pub last_read: Option<JobStatus>,
 }
 
+/// A run whose code has returned.
+pub(crate) struct Returned {
+    /// How many runs had begun before it.
+    pub number: u64,
+    pub is_speculative: bool,
+    pub is_abandoned: bool,
+}
+
 pub(crate) fn job_name(root: TaskNo) -> String {
     root.to_string()
 }
@@ -77,16 +87,20 @@ impl Checker {
         self.is_running(worker, is_speculative && is_recent, job, task);
     }
 
-    pub fn completed(
-        &mut self,
-        worker: Option<WorkerId>,
-        is_speculative: bool,
-        job: JobId,
-        task: TaskNo,
-    ) {
+    /// A run's code has returned. Nothing interrupts one that is abandoned, so it may outlast its job, but only if a run that began
+    /// later has completed its task. An earlier one is no excuse: the task would not have run again if that had counted.
+    pub fn completed(&mut self, worker: Option<WorkerId>, run: Returned, job: JobId, task: TaskNo) {
         self.clock.trace(format_args!("{worker:?} completes task {task} of job {job}"));
         self.report.tasks += u64::from(self.job(job).completed.insert(task));
-        self.is_running(worker, is_speculative, job, task);
+        let Job { verdict, last_completed, .. } = self.job(job);
+        if verdict.is_none() && !run.is_abandoned {
+            let last = last_completed.entry(task).or_default();
+            *last = run.number.max(*last);
+        }
+        let is_replaced = run.is_abandoned && last_completed.get(&task) > Some(&run.number);
+        if !is_replaced || run.is_speculative || *verdict != Some(Verdict::Done) {
+            self.is_running(worker, run.is_speculative, job, task);
+        }
     }
 
     /// A checkpoint of a task was confirmed, after which it goes on with this `step`.
@@ -100,22 +114,27 @@ impl Checker {
         self.job(job).saved_in.extend(escrow.map(|it| (task, it)));
     }
 
-    /// Whether a run may be of a void escrow's copy of a task. The checkpoints are then those of another copy.
-    pub fn may_be_other_copy(
+    /// A run begins with this `step`. Its `worker` is given unless the run may be an orphan.
+    ///
+    /// One in an `escrow` may be of another copy of the task than saved the checkpoints. That escrow is then never firm.
+    pub fn began_at(
         &mut self,
+        worker: Option<WorkerId>,
         job: JobId,
         task: TaskNo,
+        step: usize,
         escrow: Option<EscrowId>,
-    ) -> bool {
-        escrow.is_some_and(|it| !self.job(job).saved_in.contains(&(task, it)))
-    }
-
-    /// A run begins with this `step`. Its `worker` is given unless the run may be an orphan.
-    pub fn began_at(&mut self, worker: Option<WorkerId>, job: JobId, task: TaskNo, step: usize) {
+    ) {
         self.report.resumed_runs += u64::from(step > 0);
         let saved = self.job(job).saved.get(&task).copied().unwrap_or(0);
-        let why = format_args!("checkpoint: task {task} of job {job} began at {step}, not {saved}");
-        self.demand(step >= saved || worker.is_none() || !self.is_live(worker), why);
+        if step >= saved || worker.is_none() || !self.is_live(worker) {
+            return;
+        }
+        let why = format!("checkpoint: task {task} of job {job} began at {step}, not {saved}");
+        match escrow.filter(|&it| !self.job(job).saved_in.contains(&(task, it))) {
+            Some(escrow) => self.demand_void(escrow, why),
+            None => self.demand(false, format_args!("{why}")),
+        }
     }
 
     /// A task starts in place of its parent, which was stopped.
@@ -279,6 +298,7 @@ impl Checker {
             return;
         }
         self.check_cost(root, status);
+        self.check_runs_by_host(id);
         let tasks = self.program.tree(root);
         let unscoped = tasks.iter().filter(|&&task| self.program.scope_of(task).is_none());
         let mut expected: Vec<_> = unscoped.flat_map(|&task| self.program.results(task)).collect();
@@ -302,7 +322,12 @@ impl Checker {
             counter("max"),
         );
         let is_within = optional > 0 && (counts.0 - optional..counts.0).contains(&told.0);
-        assert!(told == counts || is_within, "P2: job {id} counted {told:?}, not {counts:?}");
+        let is_deceived =
+            self.may_be_deceived(root, status) && (told.0, told.2) == (counts.0, counts.2);
+        assert!(
+            told == counts || is_within || is_deceived,
+            "P2: job {id} counted {told:?}, not {counts:?}"
+        );
         assert!(status.results == expected.len() as u64, "P6: job {id} has the wrong results");
         // Beyond the model, what was streamed before a loss and after it need not fit together.
         self.demand(read == expected, format_args!("P6: job {id} gave {read:?}, not {expected:?}"));
@@ -352,6 +377,12 @@ impl Checker {
             {
                 self.report.failed += 1;
                 self.report.over_limit += 1;
+            }
+            Verdict::Failed { reason } if reason.contains("has computed wrongly") => {
+                self.failed_for_a_lie(id, root, &reason)
+            }
+            Verdict::Failed { reason } if reason.contains("have differed on a task") => {
+                self.failed_for_a_dispute(id, &reason)
             }
             Verdict::Failed { reason } if reason.contains("has been gone") => {
                 let is_fair = job.ends_with_client && self.report.faults > 0;

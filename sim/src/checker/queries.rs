@@ -1,12 +1,12 @@
 //! Puts every query to a leader, at moments when no client would think of it. None may crash it.
 
-use allback_bank::Server;
 use allback_protocol::activity::Cursor;
 use allback_protocol::goal::GoalKey;
 use allback_protocol::link::Time;
 use allback_protocol::message::{Answer, Query};
 use allback_protocol::task::Kind;
 use allback_protocol::{AccountId, BankId};
+use allback_server::Server;
 use fastrand::Rng;
 
 use crate::checker::bounds::bound;
@@ -56,4 +56,21 @@ pub(crate) fn ask_now_and_then(server: &mut Server, rng: &mut Rng, now: Time) ->
         Query::Lemma(job, GoalKey::of(&from.to_le_bytes())),
     ];
     queries.iter().filter_map(|query| server.answer_at_once(query, now)).count() as u64
+}
+
+/// Traces some job that has tasks at this bank, which has its workers record. Says how many runs they have sent.
+pub(crate) fn trace(server: &mut Server, rng: &mut Rng, now: Time) -> u64 {
+    let held = if one_in(rng, RARITY) { server.bank().credit_held(|_, _| 0) } else { return 0 };
+    let Some((job, ..)) = rng.choice(held) else { return 0 };
+    let query = Query::Trace { job, workers: rng.u32(..4), after: Cursor::default() };
+    let Some(Answer::Trace(Some(recorded))) = server.answer_at_once(&query, now) else { return 0 };
+    let mut runs = 0;
+    for stretch in recorded.stretches.into_iter().map(|it| it.stretch) {
+        let time = stretch.since_us..=stretch.until_us;
+        for span in stretch.ended.iter().chain(&stretch.open) {
+            assert!(span.since_us <= span.until_us && time.contains(&span.until_us), "{stretch:?}");
+            runs += 1;
+        }
+    }
+    runs
 }

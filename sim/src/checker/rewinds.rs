@@ -29,6 +29,15 @@ impl Checker {
         self.demand(is_counted && after.name == before.name, why);
     }
 
+    /// The status of the job that began with `root`, under the id that it has now.
+    pub fn latest_status(&self, root: TaskNo) -> Option<JobStatus> {
+        let first = self.job_of(root)?;
+        let ids = self.first_ids.keys().copied().chain([first]);
+        let ids = ids.filter(|&id| self.shared_first_id(id, first) && !self.is_lost(id.home()));
+        let all = ids.filter_map(|id| self.state.bank(id.home()).job_status(id, false));
+        all.max_by_key(|it| it.rewinds)
+    }
+
     /// The id that a job had before any rewind.
     pub(super) fn first_id(&self, job: JobId) -> JobId {
         self.first_ids.get(&job).copied().unwrap_or(job)

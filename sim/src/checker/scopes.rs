@@ -1,8 +1,8 @@
 //! The promises of scopes, and of tables that hold references or a clean-up task.
 
 use allback_protocol::scope::Continuation;
-use allback_protocol::{BankId, JobId, TableId, codec};
-use rustc_hash::FxHashMap;
+use allback_protocol::{BankId, JobId, TableId, WorkerId, codec};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Checker, Hold};
 use crate::TaskNo;
@@ -12,6 +12,8 @@ use crate::program::ResultName;
 pub(super) struct Contents {
     /// What each open table contains. The holds last until it is freed.
     references: FxHashMap<TableId, Vec<(TableId, Hold)>>,
+    /// Those of them whose homes may not know that, since their puts have not waited.
+    unfilled: FxHashSet<TableId>,
     objects: Vec<Object>,
 }
 
@@ -67,11 +69,64 @@ impl Checker {
 
     /// The bank has opened `table`, which contains `references`.
     pub fn contains(&mut self, table: TableId, references: &[TableId]) {
+        self.hold_contents(table, references, None);
+    }
+
+    /// A put of `table` has returned at once. If its `putter` goes before its home knows of the `references`, they need last only
+    /// while a live node holds it, and not until its id is closed.
+    pub fn is_to_contain(
+        &mut self,
+        table: TableId,
+        references: &[TableId],
+        putter: Option<WorkerId>,
+    ) {
+        self.report.nested_tables += 1;
+        if self.hold_contents(table, references, putter) {
+            self.contents.unfilled.insert(table);
+        }
+    }
+
+    /// Its home must know what is in `table` by now.
+    pub fn began_save(&mut self, table: TableId) {
+        if self.contents.unfilled.remove(&table) {
+            self.contains(table, &self.put_in(table));
+        }
+    }
+
+    fn hold_contents(
+        &mut self,
+        table: TableId,
+        references: &[TableId],
+        holder: Option<WorkerId>,
+    ) -> bool {
         // The worker may have been fenced before it heard.
-        if !self.freed.contains(&table) && !self.is_lost(table.home()) {
-            let held = references.iter().map(|&inner| (inner, self.hold(None, inner))).collect();
+        let is_open = !self.freed.contains(&table) && !self.is_lost(table.home());
+        if is_open {
+            // A home keeps only what it was told of. What is in an unfilled table rests on the nodes that hold that.
+            let hold = |&inner: &TableId| match holder {
+                Some(_) => (inner, self.hold(holder, inner)),
+                None => (inner, self.hold_with(None, inner, vec![inner])),
+            };
+            let held = references.iter().map(hold).collect();
             self.contents.references.insert(table, held);
         }
+        is_open
+    }
+
+    /// `table`, and all in it that no home may be keeping for its sake.
+    pub(super) fn with_unfilled_contents(&self, table: TableId) -> Vec<TableId> {
+        let (mut all, mut seen) = (vec![table], FxHashSet::from_iter([table]));
+        // A table whose save has begun may still lie around one that is unfilled.
+        let mut outers = if self.contents.unfilled.is_empty() { Vec::new() } else { vec![table] };
+        while let Some(outer) = outers.pop() {
+            for inner in self.put_in(outer) {
+                if self.contents.unfilled.contains(&outer) && !all.contains(&inner) {
+                    all.push(inner);
+                }
+                outers.extend(seen.insert(inner).then_some(inner));
+            }
+        }
+        all
     }
 
     pub fn is_nested(&self, table: TableId) -> bool {
@@ -120,6 +175,7 @@ impl Checker {
 
     pub(super) fn release_contents(&mut self, table: TableId) {
         self.contents.references.remove(&table);
+        self.contents.unfilled.remove(&table);
     }
 
     /// Nobody can take references out of a lost bank's tables any more.

@@ -8,12 +8,13 @@
 
 use std::hash::BuildHasher;
 
-use allback_bank::{Bank, Server, ServerConfig, Settings, portable};
+use allback_bank::{Bank, portable};
 use allback_protocol::BankId;
 use allback_protocol::blob::Blob;
 use allback_protocol::link::Time;
 use allback_protocol::membership::Removal;
 use allback_protocol::status::Event;
+use allback_server::{Server, ServerConfig, Settings};
 use bytes::Bytes;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
@@ -136,10 +137,11 @@ impl Books {
                 !copy.restores_always || fingerprint(copy.server.bank()) == fingerprint(replica),
                 "P7: a restored replica of bank {id} differs at {position}"
             );
-            copy.history.push((hash, sample(copy.server.bank())));
+            let state = sample(copy.server.bank());
+            copy.history.push((hash, state));
             report.entries += 1;
             report.spilled_entries += u64::from(copy.server.bank().spilled_tasks() > 0);
-            report.trail = FxBuildHasher.hash_one((report.trail, hash));
+            report.trail = FxBuildHasher.hash_one((report.trail, hash, state));
         }
         let (entry, state) = copy.history[position as usize - 1];
         assert!(entry == hash, "P7: bank {id} applied two different entries at {position}");

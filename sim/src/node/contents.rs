@@ -4,7 +4,7 @@ use allback_protocol::commit::{Cleanup, Contents, Refusal, Request};
 use allback_protocol::nesting::Extent;
 use allback_protocol::tables::{Answer, ToCatalog};
 use allback_protocol::task::Kind;
-use allback_protocol::{BankId, TableId, codec};
+use allback_protocol::{BankId, JobId, TableId, codec};
 use allback_worker::{Call, Outcome};
 
 use super::store::Lost;
@@ -15,6 +15,33 @@ use crate::ms;
 pub(super) const CLEANUP: Kind = Kind::of("cleanup");
 
 impl Identity {
+    /// Puts a task's table around `inner` without waiting, unless it is too large for memory or the state refuses.
+    pub(super) async fn nested_table(
+        &self,
+        len: usize,
+        inner: &[Table],
+        job: JobId,
+    ) -> Option<Table> {
+        if inner.is_empty() {
+            return None;
+        }
+        let references = || inner.iter().map(|it| (it.handle.clone(), Extent::default())).collect();
+        let handle = self
+            .put_unsaved(len, |puts, bytes| puts.nested_table(bytes, references(), job, self.now()))
+            .await?;
+        let putter = self.state().id;
+        self.shared.checker().is_to_contain(handle.table(), &ids(inner), putter);
+        Some(self.hold(handle))
+    }
+
+    pub(super) fn unsaved_references(&self, outer: &Table) -> Vec<Table> {
+        let inner = self.state().worker.puts().unsaved_references(&outer.handle);
+        let inner = Vec::from_iter(inner.into_iter().flatten().map(|(it, _)| self.hold(it)));
+        self.shared.checker().report.unsaved_references += inner.len() as u64;
+        self.shared.checker().took_references(outer.handle.table(), &ids(&inner));
+        inner
+    }
+
     pub(super) async fn put_with(&self, inner: &[Table]) -> Option<Table> {
         let references =
             inner.iter().map(|table| (table.handle.table(), Extent::default())).collect();
@@ -98,9 +125,18 @@ impl Identity {
         self.shared.checker().cleaned(codec::decode(&payload).unwrap_or(usize::MAX));
     }
 
-    /// Nothing else may cancel a request.
+    /// Nothing else may cancel a request, unless it [names a lost table](Self::is_any_lost_inside).
     fn has_file_failed(&self) -> bool {
         self.shared.checker().report.unreadable_tables > 0
+    }
+
+    /// No request names a stub. But an unsaved table turns into one once a table inside it is lost with its putter.
+    fn is_any_lost_inside(&self, named: &[Table]) -> bool {
+        named.iter().any(|it| {
+            let is_stub = self.state().worker.stubs().is_stub(&it.handle);
+            let checker = self.shared.checker();
+            is_stub && checker.report.fences > 0 && checker.is_nested(it.handle.table())
+        })
     }
 
     async fn fill_reserved_id(
@@ -117,7 +153,9 @@ impl Identity {
             inner,
         );
         let is_filled = match filled.await {
-            Outcome::Cancelled if self.has_file_failed() => return None,
+            Outcome::Cancelled if self.has_file_failed() || self.is_any_lost_inside(inner) => {
+                return None;
+            }
             outcome => matches!(outcome, Outcome::Ok),
         };
         self.shared.checker().demand(is_filled, format_args!("a reserved id was not filled"));
@@ -127,7 +165,7 @@ impl Identity {
     async fn open_with(&self, request: Request, named: &[Table]) -> Option<Table> {
         match self.request(request, named).await {
             Outcome::Table(handle, _) => Some(self.hold(handle)),
-            Outcome::Cancelled if self.has_file_failed() => None,
+            Outcome::Cancelled if self.has_file_failed() || self.is_any_lost_inside(named) => None,
             other => {
                 self.shared.checker().demand(false, format_args!("opening gave {other:?}"));
                 None

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use allback_protocol::TableId;
 use allback_protocol::task::Label;
-use allback_worker::{Call, Effects, Emitted, Handle, IN_SLOT_PATIENCE, Outcome, Run, Worker};
+use allback_worker::{
+    Call, Effects, Emitted, Handle, IN_SLOT_PATIENCE, Outcome, Run, WaitsFor, Worker,
+};
 
 use super::early::{EarlySave, News, Stage};
 use super::thread::Stop;
@@ -151,7 +153,8 @@ impl Doubter<'_> {
                     }
                 }
             };
-            if !node.off_the_clock(slot, node.out_of_slot(slot, answer)).await {
+            let answer = node.out_of_slot_for(slot, WaitsFor::Escrow, answer);
+            if !node.off_the_clock(slot, answer).await {
                 return Err(Stop::Hindered);
             }
             node.state().worker.escrows().note_firm(escrow);
@@ -267,7 +270,7 @@ impl Doubter<'_> {
             }
             !table.is_doubtful()
         };
-        let is_saved = node.out_of_slot(self.slot, is_saved);
+        let is_saved = node.out_of_slot_for(self.slot, WaitsFor::Table(table.table()), is_saved);
         if node.off_the_clock(self.slot, is_saved).await { Ok(()) } else { Err(Stop::Hindered) }
     }
 

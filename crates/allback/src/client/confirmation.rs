@@ -101,10 +101,7 @@ impl Client {
             let Some(&last) = page.last() else { return Ok(()) };
             let store = self.identity()?.store.clone();
             match self.0.background.wait(store.find_copies(&page)) {
-                // No backup could have these either.
-                Ok(()) | Err(MoveError::HasCleanup(_) | MoveError::TooManyTables) => {
-                    after = Some(last)
-                }
+                Ok(()) => after = Some(last),
                 Err(fault) => {
                     self.note_fault(job, &fault);
                     return Err(fault.into());

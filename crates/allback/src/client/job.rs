@@ -119,6 +119,7 @@ impl Job {
             submitted_unix_ms,
             elapsed_ms,
             slot_seconds: 0.0,
+            slots: None,
             unfinished: 1,
             tally,
             counters,
@@ -129,6 +130,7 @@ impl Job {
             settings: Default::default(),
             rewinds: 0,
             protection: None,
+            rechecked: None,
         };
         Job::new(client, status)
     }

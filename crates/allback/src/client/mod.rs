@@ -11,7 +11,9 @@ mod job;
 mod lists;
 mod loading;
 mod logs;
+mod recent_puts;
 mod removal;
+mod report;
 mod result_tables;
 mod resume;
 mod room;
@@ -19,6 +21,7 @@ mod run;
 mod submission;
 mod succession;
 mod suspend;
+mod trace;
 mod turns;
 mod watch;
 
@@ -35,7 +38,7 @@ use allback_protocol::kind::SHIPPED;
 use allback_protocol::link::Address;
 use allback_protocol::message::{Answer, Query};
 use allback_protocol::names::Matter;
-use allback_protocol::settings::JobOptions;
+use allback_protocol::settings::{JobOptions, OwnerKey};
 use allback_protocol::status::JobStatus;
 use allback_protocol::tables::Likeness;
 use allback_protocol::task::StickyKey;
@@ -53,12 +56,16 @@ pub use self::backups::{BackupFlags, Backups};
 pub use self::download::Downloaded;
 use self::homes::{Homes, reach_home, until_at_home};
 pub use self::job::{Best, Job, Lemma, Unread};
+use self::recent_puts::RecentPuts;
+pub use self::report::{HostTally, JobReport};
 pub use self::resume::ResumeOptions;
+pub use self::room::Caller;
 use self::room::until_it_has_room;
 pub use self::run::RunOutcome;
 use self::submission::Submissions;
 use self::succession::Succession;
 pub use self::suspend::JobCopy;
+pub use self::trace::Trace;
 use self::turns::{Subject, Turns};
 use crate::error::check_name;
 use crate::node::{Banks, Identity, NewTable};
@@ -95,6 +102,7 @@ struct ClientState {
     homes: Homes,
     turns: Turns,
     submissions: Submissions,
+    recent_puts: RecentPuts,
     /// How often it has taken the tables of some results.
     takings: AtomicU64,
     options: ClientOptions,
@@ -130,6 +138,7 @@ impl Client {
                 homes: Homes::new(banks.clone(), confirmation::Confirmations::new(state.clone())),
                 turns: Turns::default(),
                 submissions: Submissions::default(),
+                recent_puts: RecentPuts::default(),
                 takings: AtomicU64::new(0),
                 banks,
                 options,
@@ -226,6 +235,12 @@ impl Client {
         Ok(Job::new(self, one_job(self.ask(Query::Job { job: id, wait: false })?)?))
     }
 
+    /// The same without asking, so its name is empty, and only a call on it finds that it has been deleted.
+    #[doc(hidden)]
+    pub fn known_job(&self, id: JobId) -> Job {
+        Job::submitted(self, id, "")
+    }
+
     /// The bank that is home to the job of this name, or would be to a new job or pin. Calls that use the name wait while
     /// that bank is down. This one gives [`Error::HomeUnreachable`] after the timeout for connecting.
     pub fn home_of(&self, name: &str) -> Result<BankId, Error> {
@@ -283,7 +298,7 @@ impl Client {
     ) -> Result<TableRef, Error> {
         // A move to another bank would fence this call, and a second try would have the first one's clean-up run.
         // So the client finds a bank that is up, and then stays there.
-        let new = NewTable::with_cleanup(cleanup)?;
+        let new = payload::table_with_cleanup(cleanup)?;
         self.through_fences(|it| it.request(Request::Ping, Handles::new()))?;
         self.once(|it| {
             let _stay = it.stays.clone();
@@ -406,7 +421,6 @@ impl Client {
         let (type_name, kind) = shape::type_of(task)?;
         check_name(name).and(check_name(&type_name))?;
         self.check_place(name, None)?;
-        let owner = std::env::var("ALLBACK_OWNER").ok().filter(|owner| !owner.is_empty());
         let request = Request::Submit {
             name: name.into(),
             type_name: type_name.into(),
@@ -420,7 +434,7 @@ impl Client {
             call: Some(call),
             earliest: Vec::new(),
             sticky: task.sticky_key().map(StickyKey::of),
-            options: self.job_options().of_client(owner, self.0.security.name()).into(),
+            options: self.options_of_new_job().into(),
             patience_ms: self.1.patience.map(|it| it.as_millis().try_into().unwrap_or(u64::MAX)),
         };
         // Here, since getting an identity may wait for the thread that the future runs on.
@@ -434,6 +448,18 @@ impl Client {
             run::attend(&client, id);
             Job::submitted(&client, id, &name).with_its_backups()
         })
+    }
+
+    /// Bytes that stand for this cluster, and a hash of the owner that this client's next job would have.
+    #[doc(hidden)]
+    pub fn tenant(&self) -> (Bytes, u64) {
+        let owner = OwnerKey::of(self.options_of_new_job().owner_of_new_job());
+        (codec::encode(&self.0.banks.cluster), owner.into())
+    }
+
+    fn options_of_new_job(&self) -> JobOptions {
+        let owner = std::env::var("ALLBACK_OWNER").ok().filter(|owner| !owner.is_empty());
+        self.job_options().of_client(owner, self.0.security.name())
     }
 
     fn job_options(&self) -> JobOptions {
@@ -452,7 +478,8 @@ impl Client {
             return self.once(|it| it.likeness(tables));
         };
         Ok(self.once(|it| it.likeness(own))?.map(|own| {
-            let mut hasher = blake3::Hasher::new_derive_key(&task.name);
+            let (name, _) = crate::DynamicTask::split_other_files(&task.name);
+            let mut hasher = blake3::Hasher::new_derive_key(name);
             hasher.update(&own.0).update(&task.priority.to_le_bytes()).update(&task.arguments);
             Likeness::of(hasher.finalize().into())
         }))

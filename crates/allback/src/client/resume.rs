@@ -41,7 +41,17 @@ impl Client {
         from: impl Into<Location>,
         options: ResumeOptions,
     ) -> Result<Job, Error> {
-        self.resume_as(from.into(), options, None)
+        self.resume_as(from.into(), options, None, false)
+    }
+
+    /// The same, even if runs of a [rechecked](crate::JobOptions::recheck) job count in the copy unchecked. You vouch
+    /// that none of their hosts has been caught or disputed since, which no copy can know.
+    pub fn resume_trusting(
+        &self,
+        from: impl Into<Location>,
+        options: ResumeOptions,
+    ) -> Result<Job, Error> {
+        self.resume_as(from.into(), options, None, true)
     }
 
     /// The same. To a repeat, its program is the same as any other with this `digest`, whatever its bytes.
@@ -51,9 +61,10 @@ impl Client {
         from: Location,
         options: ResumeOptions,
         digest: Option<[u8; 32]>,
+        trusts_unchecked: bool,
     ) -> Result<Job, Error> {
         let job = self.read_copy(from, options.program.as_ref(), |identity, saved| {
-            resume(self, identity, saved, &options, digest.map(Likeness::of))
+            resume(self, identity, saved, &options, digest.map(Likeness::of), trusts_unchecked)
         });
         job?.with_its_backups()
     }
@@ -117,8 +128,12 @@ fn resume(
     saved: &mut Saved,
     ResumeOptions { name, program }: &ResumeOptions,
     likeness: Option<Likeness>,
+    trusts_unchecked: bool,
 ) -> Result<Job, Error> {
     let mut record = client.0.background.wait(first_page(saved))?;
+    if !trusts_unchecked {
+        refuse_unchecked_runs(&record)?;
+    }
     if program.is_some() && !is_shipped(&record) {
         return Err(Refusal::NotShipped.into());
     }
@@ -141,6 +156,21 @@ fn resume(
     check_deadline(record.settings.clone(), &client.2)?;
     let job = build(client, identity, saved, load, record, program.as_ref())?;
     program.iter().try_for_each(|_| job.retry()).map(|()| job)
+}
+
+/// Any copy's job may have gone on and caught a liar: a backup's by itself, and a suspension's in an earlier resume.
+fn refuse_unchecked_runs(record: &records::Job) -> Result<(), Error> {
+    let Some(findings) = record.findings.as_ref().filter(|it| it.summary().unchecked > 0) else {
+        return Ok(());
+    };
+    let hosts = record.by_host.listed().iter().map(|it| it.host.clone());
+    let mut hosts = Vec::from_iter(hosts.filter(|it| findings.unchecked_on(it) > 0));
+    // A run that has opted out and flushed may be on a host where none has finished.
+    let listed = hosts.iter().map(|it| findings.unchecked_on(it)).fold(0, u64::saturating_add);
+    hosts.extend(
+        (listed < findings.summary().unchecked).then(|| "hosts that it does not list".into()),
+    );
+    Err(Error::UncheckedRuns(hosts))
 }
 
 /// Puts the tables of a copy, and gives a `load` all of its pages. The first, with that `record`, has been read.

@@ -6,9 +6,11 @@ use std::time::{Duration, Instant};
 
 use allback_protocol::known_disks::KnownDisks;
 use allback_protocol::message::{Answer, BankInfo, Query};
-use allback_protocol::status::{ClusterStatus, Event, Explanation, Wait};
+use allback_protocol::status::{
+    AccountKind, Bottleneck, ClusterStatus, Event, Explanation, JobStatus, Wait,
+};
 use allback_protocol::wait;
-use allback_protocol::{AccountId, BankId};
+use allback_protocol::{AccountId, BankId, WorkerId};
 use tokio::task::{AbortHandle, JoinHandle, JoinSet};
 
 use super::Client;
@@ -43,6 +45,18 @@ impl Client {
         Ok(status)
     }
 
+    /// The workers and clients that their banks hear now. A status also lists those that have just died.
+    #[doc(hidden)]
+    pub fn present(&self) -> Result<Vec<WorkerId>, Error> {
+        let mut present = Vec::new();
+        for (_, answer) in self.query_every_bank(Query::Present)? {
+            if let Some(Answer::Present(more)) = answer {
+                present.extend(more);
+            }
+        }
+        Ok(present)
+    }
+
     /// What waits for an operator, and may hold up this job or table. A status lists only so many.
     pub fn waits(&self, account: AccountId) -> Result<Vec<Wait>, Error> {
         let answers = self.query_every_bank(Query::Waits(account))?;
@@ -56,7 +70,7 @@ impl Client {
         Ok(waits)
     }
 
-    /// Why a job has no verdict yet, or a table is not freed: who holds its credit, at every bank.
+    /// What limits a job. And why it has no verdict yet, or a table is not freed: who holds its credit, at every bank.
     ///
     /// Each bank reads all of its state for this, so it is meant for people and not for polling.
     ///
@@ -79,7 +93,17 @@ impl Client {
         }
         whole.waits.extend(self.leaderless());
         wait::tidy(&mut whole.waits);
+        let job = (whole.open_as == Some(AccountKind::Job)).then(|| self.status_in_reach(account));
+        whole.bottleneck = job.flatten().filter(|job| job.verdict.is_none()).map(|job| {
+            Bottleneck::of(&job, &whole.waits, |other| Some(self.status_in_reach(other)?.name))
+        });
         Ok(whole)
+    }
+
+    pub(super) fn status_in_reach(&self, job: AccountId) -> Option<JobStatus> {
+        let answer = self.0.homes.ask(Query::Job { job, wait: false });
+        let answer = self.0.background.wait(async { tokio::time::timeout(PATIENCE, answer).await });
+        super::one_job(answer.ok()?.ok()?).ok()
     }
 
     /// Why banks have no leader, of those that this client has asked anything. It never waits, so
@@ -191,8 +215,21 @@ impl Client {
         T: Send + 'static,
         F: Future<Output = T> + Send + 'static,
     {
+        Ok(self.ask_banks(self.banks()?, ask))
+    }
+
+    /// The same for these `banks`.
+    pub(super) fn ask_banks<T, F>(
+        &self,
+        banks: Vec<(BankId, Queries)>,
+        ask: impl Fn(BankId, Queries) -> F,
+    ) -> Vec<(BankId, Option<T>)>
+    where
+        T: Send + 'static,
+        F: Future<Output = T> + Send + 'static,
+    {
         let mut asked = Vec::new();
-        for (id, bank) in self.banks()? {
+        for (id, bank) in banks {
             let answer = ask(id, bank.clone());
             let in_time = async move {
                 tokio::select! {
@@ -204,7 +241,7 @@ impl Client {
         }
         let wait =
             |(id, answer): (_, JoinHandle<_>)| (id, crate::blocking::wait(answer).ok().flatten());
-        Ok(asked.into_iter().map(wait).collect())
+        asked.into_iter().map(wait).collect()
     }
 
     /// The addresses of all banks' replicas, even of banks that do not answer.
@@ -217,9 +254,16 @@ impl Client {
         self.0.background.run(async move { banks.refresh().await })
     }
 
-    fn banks(&self) -> Result<Vec<(BankId, Queries)>, Error> {
+    pub(super) fn banks(&self) -> Result<Vec<(BankId, Queries)>, Error> {
         self.directory()?;
         Ok(self.0.banks.known())
+    }
+
+    /// The same, or those that it knew before if no bank answers soon.
+    pub(super) fn banks_in_reach(&self) -> Vec<(BankId, Queries)> {
+        let refresh = async { tokio::time::timeout(PATIENCE, self.0.banks.refresh()).await };
+        _ = self.0.background.wait(refresh);
+        self.0.banks.known()
     }
 }
 

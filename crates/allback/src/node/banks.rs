@@ -181,7 +181,7 @@ impl Banks {
         }
     }
 
-    fn learn(&self, banks: Vec<BankInfo>) {
+    pub fn learn(&self, banks: Vec<BankInfo>) {
         let mut others = self.others.lock();
         for bank in banks.into_iter().filter(|it| it.id != BankId::FIRST) {
             let other = others.entry(bank.id).or_default();

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use allback_protocol::BankId;
-use allback_protocol::message::{Answer, Query};
-use allback_protocol::tables::Usage;
+use allback_protocol::link::Address;
+use allback_protocol::message::{Answer, BankInfo, Query};
+use allback_protocol::tables::{DiskId, Usage};
 
 use super::{Banks, Identity, Node, Post, Queries};
 
@@ -19,6 +20,8 @@ const LOST_INTERVAL: Duration = Duration::from_secs(3);
 /// It first asks this long after it last had a lease, since the workers of a removed bank may be all
 /// that a job has.
 const FIRST_LOOK: Duration = Duration::from_millis(400);
+/// A worker that may choose its bank, and has no work, asks for another once it has had no lease for this long.
+const PATIENCE: Duration = Duration::from_secs(10);
 
 pub(super) struct Housekeeping {
     usage: Option<Usage>,
@@ -26,6 +29,8 @@ pub(super) struct Housekeeping {
     looked_at: Instant,
     /// When to ask the others, unless its own is heard from before.
     ask_at: Instant,
+    /// When it last had a lease, or began to call.
+    leased_at: Instant,
     /// Stays open for as long as its own bank is silent, and so follows the first bank if that moves.
     banks: Option<Banks>,
 }
@@ -37,6 +42,7 @@ impl Housekeeping {
             beat_at: Instant::now(),
             looked_at: Instant::now(),
             ask_at: Instant::now() + LOST_INTERVAL,
+            leased_at: Instant::now(),
             banks: None,
         }
     }
@@ -56,6 +62,7 @@ impl Housekeeping {
             // Even without a change, for the sake of a new leader, which takes a disk for sound until it hears.
             let is_stale = usage.is_disk_failing
                 || usage.is_disk_given_up
+                || usage.is_disk_read_only
                 || (usage.peak_memory_bytes + usage.saved_bytes > 0 && now.as_secs() % 4 == 0);
             if self.usage.replace(usage) != Some(usage) || is_stale {
                 state.worker.bank_link().send_usage(usage, now);
@@ -66,20 +73,58 @@ impl Housekeeping {
         self.banks.iter().for_each(|banks| post.move_first_bank(banks.first.replicas()));
         if has_lease {
             (self.ask_at, self.banks) = (self.looked_at + FIRST_LOOK, None);
+            self.leased_at = self.looked_at;
         } else if self.looked_at >= self.ask_at {
             self.ask_at = self.looked_at + LOST_INTERVAL;
             tracing::warn!("cannot reach the leader of bank {}; still trying", post.bank);
-            let banks = self.banks.get_or_insert_with(|| {
-                let (cluster, security) = (post.cluster, &node.security);
-                let first =
-                    Queries::start(BankId::FIRST, &post.first_bank, Some(cluster), security);
-                Banks::new(first, cluster, node.guides.banks().into(), security)
+            let (dialed, may_defect) = identity.with(|state, now| {
+                (state.worker.bank_link().replicas(), state.worker.departure().may_defect(now))
             });
+            let banks = self.banks.get_or_insert_with(|| node.other_banks(post, &dialed));
+            banks.learn(node.guides.banks().into());
             tokio::spawn(tokio::time::timeout(
                 LOST_INTERVAL,
                 find_bank(banks.clone(), post.bank, identity.clone()),
             ));
+            if may_defect && self.looked_at >= self.leased_at + PATIENCE {
+                let disk = node.store.disk().map(|disk| disk.id);
+                let defection = defect(banks.clone(), post.bank, disk, identity.clone());
+                tokio::spawn(tokio::time::timeout(LOST_INTERVAL, defection));
+            }
         }
+    }
+}
+
+impl Node {
+    /// Lines to the banks that it knows of. They leave out the replicas that it has `dialed` for itself: a bank that
+    /// is too busy to answer one call gains nothing by a second. A file of addresses stays, since only these lines read it.
+    fn other_banks(&self, post: &Post, dialed: &[Address]) -> Banks {
+        let mut addresses = post.first_bank.clone();
+        addresses.retain(|address| allback_net::is_list(address) || !dialed.contains(address));
+        let first = Queries::start(BankId::FIRST, &addresses, Some(post.cluster), &self.security);
+        Banks::new(first, post.cluster, self.guides.banks().into(), &self.security)
+    }
+
+    /// The bank that a worker should join instead of its own, if the others name one in time.
+    pub async fn better_bank(&self, post: &Post) -> Option<BankInfo> {
+        self.guides.banks().iter().find(|guide| guide.id != post.bank)?;
+        let (banks, disk) = (self.other_banks(post, &post.replicas), self.store.disk());
+        let referral = other_referral(&banks, post.bank, disk.map(|disk| disk.id));
+        tokio::time::timeout(LOST_INTERVAL, referral).await.ok()?
+    }
+}
+
+async fn other_referral(banks: &Banks, own: BankId, disk: Option<DiskId>) -> Option<BankInfo> {
+    match banks.ask_any(Query::Referral { wish: None, disk }).await {
+        Ok((_, Answer::Banks(mut banks))) => banks.pop().filter(|referred| referred.id != own),
+        _ => None,
+    }
+}
+
+async fn defect(banks: Banks, own: BankId, disk: Option<DiskId>, identity: Arc<Identity>) {
+    if let Some(other) = other_referral(&banks, own, disk).await {
+        identity.with(|state, now| state.worker.departure().defect(other, now));
+        identity.stir();
     }
 }
 

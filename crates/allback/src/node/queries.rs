@@ -18,7 +18,7 @@ use crate::{ClientOptions, Error};
 
 /// However patient a node is told to be at its start, it says this often that it waits.
 const WARN_EVERY: Duration = Duration::from_secs(10);
-/// How often a node that has no answer yet looks for the reason.
+/// How often a hasty node that has no answer yet looks for the reason.
 const PROBE_EVERY: Duration = Duration::from_millis(900);
 /// A replica that was just started may refuse connections for this long.
 const REFUSALS: Duration = Duration::from_millis(2500);
@@ -101,9 +101,15 @@ impl Queries {
             Error::Unreachable { addresses, timeout, wait: wait.map(Box::new), causes }
         };
         let investigate = async {
+            // Each probe is a handshake with every replica. If thousands of workers made them while a bank is slow to
+            // answer, it might never answer. So one that is patient probes only when it is time to warn.
+            let (mut pause, later_pauses) = match is_hasty {
+                true => (PROBE_EVERY, PROBE_EVERY),
+                false => (REFUSALS.min(options.connect_timeout / 2), WARN_EVERY),
+            };
             let mut warn_at = REFUSALS;
             loop {
-                tokio::time::sleep(PROBE_EVERY).await;
+                tokio::time::sleep(std::mem::replace(&mut pause, later_pauses)).await;
                 let addresses = allback_net::look_up(&options.join, security).await;
                 let errors = probe(&addresses, security).await;
                 *causes.lock() = errors.iter().map(NetError::to_string).collect();

@@ -19,9 +19,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::fs::{FlockOperation, MemfdFlags, fcntl_lock, memfd_create};
-use rustix::process::{Pid, Resource, Rlimit, Signal, getpid, kill_process, prlimit};
+use rustix::process::{Pid, Signal, getpid, kill_process};
 
 use super::companion;
+use super::mark::{mark_of, set_mark, unmark};
 
 /// The low bits of a mark number one worker's broods. The others are drawn at random for that worker.
 const SERIALS: u64 = (1 << 24) - 1;
@@ -130,22 +131,4 @@ pub(crate) fn kin(pid: u32) -> Vec<u32> {
     });
     let listed = census.range((mark, 0)..(mark + 1, 0)).map(|&(_, number)| number);
     listed.filter(|&number| mark_of(number) == mark).map(|number| number as u32).collect()
-}
-
-/// It is 0 for a process that is gone, or another user's.
-fn mark_of(pid: Pid) -> u64 {
-    let (pid, mut limit) = (pid.as_raw_pid(), libc::rlimit { rlim_cur: 0, rlim_max: 0 });
-    // SAFETY: prlimit writes only to that local.
-    unsafe { libc::prlimit(pid, libc::RLIMIT_LOCKS, std::ptr::null(), &mut limit) };
-    limit.rlim_cur
-}
-
-/// Without `pid`, of this process. Says whether it could.
-pub(super) fn unmark(pid: Option<Pid>) -> bool {
-    set_mark(pid, None).is_ok()
-}
-
-fn set_mark(pid: Option<Pid>, mark: Option<u64>) -> io::Result<()> {
-    prlimit(pid, Resource::Locks, Rlimit { current: mark, maximum: None })?;
-    Ok(())
 }

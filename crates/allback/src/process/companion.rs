@@ -33,7 +33,7 @@ pub(super) unsafe fn start(name: &CStr, keep: &[RawFd], work: impl FnOnce()) -> 
             libc::chdir(c"/".as_ptr());
             libc::prctl(libc::PR_SET_NAME, name.as_ptr());
             libc::strncpy(line as *mut _, name.as_ptr(), end.saturating_sub(line + 1));
-            super::brood::unmark(None);
+            super::mark::unmark(None);
             for_each_number(c"/proc/self/fd", |descriptor, folder| {
                 if descriptor != folder && !keep.contains(&descriptor) {
                     libc::close(descriptor);

@@ -13,17 +13,23 @@ const FEW_FAULTS: u64 = 64;
 
 /// How many bytes a process and its descendants have. What they share counts once, unless it is `negligible`.
 pub fn family_memory(pid: u32, negligible: u64) -> u64 {
-    let (mut family, mut read) = (vec![pid], 0);
-    while let Some(&parent) = family.get(read) {
-        family.extend(children(parent).into_iter().map(|(_, child)| child));
-        read += 1;
-    }
+    let mut family = family(pid);
     let orphans = Vec::from_iter(kin(pid).into_iter().filter(|it| !family.contains(it)));
     family.extend(orphans);
     joint_memory(&family, negligible)
 }
 
-/// The same for just these processes.
+/// A process, and then its descendants.
+pub(crate) fn family(pid: u32) -> Vec<u32> {
+    let (mut family, mut read) = (vec![pid], 0);
+    while let Some(&parent) = family.get(read) {
+        family.extend(children(parent).into_iter().map(|(_, child)| child));
+        read += 1;
+    }
+    family
+}
+
+/// How many bytes just these processes have, as in [`family_memory`].
 pub(crate) fn joint_memory(pids: &[u32], negligible: u64) -> u64 {
     let open = |pid: u32| Process::new(pid as i32).ok();
     let mut shared = SharedMemory::default();

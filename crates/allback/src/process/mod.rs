@@ -2,6 +2,7 @@
 
 pub(crate) mod brood;
 mod companion;
+mod mark;
 pub(crate) mod memory;
 mod relay;
 mod shared_memory;

@@ -3,7 +3,6 @@
 //! A task's encoding has no names in it, so a type of another shape would misread it without a word.
 //! The shape is therefore part of the task's [`Kind`], and only a worker with that kind gets the task.
 
-mod layout;
 mod trace;
 
 use std::any::TypeId;
@@ -17,9 +16,9 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::de::DeserializeOwned;
 
-pub(crate) use self::layout::{Fit, Layout};
 use self::trace::Graph;
 use crate::error::check_pool;
+use crate::layout::{self, Layout};
 use crate::survey::Survey;
 use crate::table::{with_aliases, with_tables};
 use crate::{Error, Task};

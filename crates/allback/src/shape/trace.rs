@@ -12,7 +12,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::de::value::{Error, StrDeserializer, U32Deserializer};
 use serde::de::{self, DeserializeOwned, DeserializeSeed, Error as _, Visitor};
 
-use super::layout::{ENUM, Layout, STRUCT, TUPLE, UNKNOWN};
+use crate::layout::{ENUM, Layout, STRUCT, TUPLE, UNKNOWN};
 
 /// How often to try to reach one part, with other made-up values each time.
 const ATTEMPTS: u32 = 400;

@@ -4,8 +4,8 @@ use allback_protocol::bound::{Bound, Score, Sense};
 use allback_worker::Emitted;
 use serde::Serialize;
 
-use super::context::Context;
 use crate::error::check_name;
+use crate::run_state::Context;
 use crate::{Error, payload};
 
 impl Context {
@@ -50,11 +50,12 @@ impl Context {
     /// the same reason, even this task's own offer shows only after some milliseconds.
     #[inline]
     pub fn best(&mut self, name: &str) -> Option<Score> {
+        self.note_bound_read();
         self.bound(name).map(|bound| bound.score)
     }
 
     #[inline]
-    fn bound(&mut self, name: &str) -> Option<&Bound> {
+    pub(super) fn bound(&mut self, name: &str) -> Option<&Bound> {
         let view = || self.identity.with(|state, _| state.worker.bounds());
         self.bounds.get_or_insert_with(view).get(self.label.job, name)
     }
@@ -67,6 +68,7 @@ impl Context {
         result: &impl Serialize,
     ) -> Result<(), Error> {
         check_name(name)?;
+        self.check_unchecked("offer to a bound")?;
         if score.as_f64().is_nan() {
             return Err(Error::NotANumber);
         } else if self.bound(name).is_some_and(|best| !best.is_changed_by(sense, score)) {

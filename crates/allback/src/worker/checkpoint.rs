@@ -2,8 +2,8 @@
 
 use allback_protocol::task::{Label, Place};
 
-use super::context::Context;
 use super::window::wait_after_offers;
+use crate::run_state::Context;
 use crate::{Error, Task};
 
 impl Context {
@@ -43,6 +43,7 @@ impl Context {
         if self.spending.open_scopes > 0 {
             return Err(Error::CheckpointInScope);
         }
+        self.check_unchecked("take a checkpoint")?;
         self.check_sound()?;
         self.settle()?;
         let mut heir = self.replacement(Place::Anywhere, rest)?;

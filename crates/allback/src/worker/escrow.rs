@@ -7,29 +7,14 @@
 
 use std::sync::Arc;
 
-use allback_protocol::TableId;
 use allback_protocol::mark::Mark;
+use allback_protocol::slot_time::Cause;
 use allback_store::SaveNews;
 use allback_worker::{Emitted, Handle, Handles, IN_SLOT_PATIENCE, Outcome, WaitsFor, Worker};
 
-use super::context::Context;
 use crate::Error;
 use crate::node::{EarlySave, Identity};
-
-/// What a run knows of the doubtful tables that it may meet.
-#[derive(Default)]
-pub(super) struct Doubts {
-    /// Whether any of the rest has been touched. Every tiny task looks at this alone.
-    pub has_any: bool,
-    /// Those that came with its task, in order, while that is in an escrow which may be void.
-    inputs: Vec<TableId>,
-    /// The saves of its own early puts.
-    saves: Vec<EarlySave>,
-    /// Whether it can open no escrow any more.
-    is_final: bool,
-    /// Whether the one that it is in is known to be firm.
-    is_firm: bool,
-}
+use crate::run_state::Context;
 
 /// How a run has come by a doubtful table.
 #[derive(Clone)]
@@ -39,39 +24,6 @@ pub(super) enum Doubt {
     Input,
     /// Another run has left it on this worker.
     Kept,
-}
-
-impl Doubts {
-    #[inline]
-    pub fn clear(&mut self) {
-        if self.has_any {
-            self.inputs.clear();
-            self.saves.clear();
-            (self.has_any, self.is_final, self.is_firm) = (false, false, false);
-        }
-    }
-
-    /// Takes the tables of a task that is in an escrow, before its code has them.
-    pub fn note_inputs(&mut self, tables: &[Handle]) {
-        tables.iter().for_each(Handle::doubt);
-        self.inputs.extend(tables.iter().filter(|it| it.is_doubtful()).map(Handle::table));
-        self.inputs.sort_unstable();
-        self.has_any |= !self.inputs.is_empty();
-    }
-
-    pub fn may_put_early(&self) -> bool {
-        !self.is_final
-    }
-
-    pub fn note_put(&mut self, save: EarlySave) {
-        self.saves.retain(|it| !it.is_needless());
-        self.saves.push(save);
-        self.has_any = true;
-    }
-
-    fn save_of(&self, table: &Handle) -> Option<&EarlySave> {
-        table.is_doubtful().then(|| self.saves.iter().find(|it| it.table == table.table()))?
-    }
 }
 
 impl Context {
@@ -137,7 +89,8 @@ impl Context {
         };
         let ask = |worker: &mut Worker, now| worker.escrows().await_firm(escrow, now);
         if let Some(answer) = self.identity.begin_asking_if(ask) {
-            match self.off_the_clock(|cx| cx.await_home(answer)) {
+            let _waiting = self.begin_wait(Cause::Save(None));
+            match self.off_the_clock(|cx| cx.await_slow_answer(WaitsFor::Escrow, answer)) {
                 Ok(Outcome::Ok) => {}
                 Err(Error::Fenced) => return self.watch(Err(Error::Fenced)),
                 // The bank refuses a void one, whose runs are about to be abandoned.
@@ -217,6 +170,7 @@ impl Context {
 
     #[cold]
     fn await_save(&mut self, table: &Handle, doubt: Doubt) -> Result<(), Error> {
+        let _waiting = self.begin_wait(Cause::Save(Some(table.table())));
         self.off_the_clock(|cx| {
             // Most such tables are saved by now, and to get a slot back may take far longer than to ask.
             if !matches!(doubt, Doubt::Own(_)) && cx.ask_of_save(table)? == Some(SaveNews::Saved) {

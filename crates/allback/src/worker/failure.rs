@@ -94,11 +94,14 @@ impl Failure {
         match self {
             Failure::Error(error) => format!(": {error}"),
             Failure::Panic(panic) => {
-                let message = panic.downcast_ref::<String>().map(String::as_str);
-                let message = message.or(panic.downcast_ref::<&str>().copied());
                 let at = PANICKED_AT.take().map_or(String::new(), |at| format!("\n  at {at}"));
-                format!(" panicked: {}{at}", message.unwrap_or("(no message)"))
+                format!(" panicked: {}{at}", message_of(&*panic))
             }
         }
     }
+}
+
+pub(super) fn message_of(panic: &(dyn Any + Send)) -> &str {
+    let message = panic.downcast_ref::<String>().map(String::as_str);
+    message.or(panic.downcast_ref::<&str>().copied()).unwrap_or("(no message)")
 }

@@ -13,10 +13,10 @@ use allback_protocol::{codec, pool};
 use allback_worker::Handles;
 use rustc_hash::FxHashMap;
 
-use super::context::{Gathered, Then};
-use super::dynamic::DynamicTask;
 use super::failure::{self, Failure};
+use crate::DynamicTask;
 use crate::payload::decode_json;
+use crate::run_state::{Gathered, Then};
 use crate::table::{OpenPassage, with_tables};
 use crate::{Context, Task, TaskError, payload, shape};
 

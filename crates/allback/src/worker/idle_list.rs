@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 
 use allback_worker::Worker;
 
-use super::context::{Pause, Then};
 use super::pause::{self, Paused, Pauses};
 use crate::hot_lock::HotLock;
 use crate::node::{Identity, Mailbox, ThreadDemand};
+use crate::run_state::{Pause, Then};
 
 /// No thread is started while this many have yet to look for work: they are short of cores, and more
 /// threads would not help. Each recruits again when it arrives.

@@ -4,34 +4,13 @@ use std::any::TypeId;
 use std::sync::Arc;
 
 use allback_protocol::commit::Request;
-use allback_protocol::task::Kind;
 use allback_worker::Handles;
-use rustc_hash::FxHashMap;
 
 use crate::node::Identity;
-use crate::shape::{self, Layout};
-use crate::{Error, Task};
-
-/// The task types that one thread has spawned. Rust has no statics for each type, or this would be one.
-pub(super) struct Kinds {
-    last: Option<(TypeId, Spawned)>,
-    by_type: FxHashMap<TypeId, Spawned>,
-    by_kind: FxHashMap<Kind, Spawned>,
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct Spawned {
-    pub kind: Kind,
-    pub layout: &'static Layout,
-    /// Whether this worker can run it.
-    pub is_known: bool,
-}
+use crate::run_state::kinds::{Kinds, Spawned};
+use crate::{Error, Task, shape};
 
 impl Kinds {
-    pub fn new() -> Kinds {
-        Kinds { last: None, by_type: FxHashMap::default(), by_kind: FxHashMap::default() }
-    }
-
     #[inline(always)] // Part of every tiny task.
     pub fn of<T: Task>(&mut self, task: &T, identity: &Arc<Identity>) -> Result<Spawned, Error> {
         if task.as_dynamic().is_some() || task.pool().is_some() {

@@ -2,19 +2,22 @@
 //!
 //! From the top down: the `pool` starts threads, and wakes those on the `idle_list`. Each is a `runner`,
 //! which finds a task's code among the `handlers` and lends it a `context`. Short tasks come and go
-//! through the `run_queues`, and tiny ones follow each other in a `burst`, from a `stack`.
+//! through the `run_queues`, and tiny ones follow each other in a `burst`, from a `stack`. What a thread
+//! keeps for its run is in `run_state/`.
 
+mod batch;
 mod bounds;
-mod burst;
+#[cfg(test)]
+mod burst_tests;
 mod checkpoint;
 mod context;
 mod crash;
-mod dynamic;
 mod escrow;
 mod failure;
 mod fetching;
 mod fixed_limits;
 mod flush;
+mod former_post;
 mod handlers;
 mod idle_list;
 mod kinds;
@@ -26,25 +29,24 @@ mod on_failure;
 mod pause;
 mod pool;
 mod putting;
-mod repeats;
+mod recheck;
 mod reporter;
 mod restart;
 mod run_queues;
 mod runner;
+mod sampler;
 mod scope;
 mod shared;
 mod signals;
-mod spending;
-mod stack;
 mod stubs;
-mod tags;
 mod time_limit;
+mod waits;
 mod window;
 
 use std::convert::Infallible;
 use std::process::{Command, ExitCode};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use allback_net::{NetError, Security};
 use allback_protocol::message::{Answer, BankInfo, Query};
@@ -52,22 +54,23 @@ use allback_protocol::{BankId, ClusterId, credential};
 use allback_store::Role;
 use clap::Parser;
 
-pub use self::context::Context;
+pub use self::batch::{Batch, BatchResult};
 use self::crash::Witness;
 pub use self::crash::report_exit;
-pub use self::dynamic::{DynamicTask, Prioritized};
+use self::former_post::former_post;
 use self::handlers::Handlers;
 pub use self::log::Logger;
 use self::memory::Warden;
 pub use self::new_program::NewProgram;
 use self::notice::{Notice, drain};
 use self::pool::ThreadPool;
-pub(crate) use self::pool::large_stack;
 pub use self::putting::PendingTable;
 use self::reporter::Reporter;
 use self::restart::Lookout;
 use crate::node::{Banks, Identity, Node, Post, Queries};
-use crate::{ClientOptions, Error, Task, TaskError, WorkerFlags, WorkerOptions};
+use crate::{
+    ClientOptions, Context, DynamicTask, Error, Task, TaskError, WorkerFlags, WorkerOptions,
+};
 
 /// A worker that has left its bank only to even them out goes back if the other has not answered in this time.
 const RELOCATION: Duration = Duration::from_secs(2);
@@ -76,6 +79,8 @@ const FIRST_STAY: Duration = Duration::from_secs(10);
 const LONGEST_STAY: Duration = Duration::from_secs(600);
 /// One that may join any bank takes its guide, if the one that it is referred to is silent for this long.
 const REFERRAL: Duration = Duration::from_secs(10);
+/// One that may join any bank asks for another if it is fenced twice within this time.
+const FENCED_AGAIN: Duration = Duration::from_secs(60);
 /// One that is refused on its way to another bank waits this long.
 const ASK_AGAIN: Duration = Duration::from_millis(200);
 
@@ -177,7 +182,7 @@ impl Worker {
         self.handlers.enter(&pools);
         restart::restore_name();
         crate::contain_children();
-        if restart::former_post().is_none() {
+        if former_post().is_none() {
             crate::process::relay_output()?;
         }
         failure::locate_panics();
@@ -216,7 +221,7 @@ impl Worker {
         node.host = options.host_label.clone().unwrap_or(node.host);
         let notice = Notice::listen(signals, &node, &options);
         let own_bank = options.bank.map(BankId);
-        let mut post = match restart::former_post() {
+        let mut post = match former_post() {
             Some(post) => post,
             None => tokio::select! {
                 post = find_post(&node, &options.cluster, None, own_bank, &security) => post?,
@@ -230,6 +235,7 @@ impl Worker {
         let (witness, mut lookout) = (Witness::new()?, Lookout::default());
         let mut warden = Warden::new(&options, slots, cores);
         let (mut stay, first_folder) = (Duration::ZERO, restart::hold_folder());
+        let mut fenced_at = None;
         loop {
             tokio::select! {
                 () = node.locate_inbox(&post) => {}
@@ -243,7 +249,12 @@ impl Worker {
             let (gauges, memory) = (pool.gauges.clone(), warden.profile(post.cluster));
             let identity = node.new_identity(&post, Some(Box::new(pool)), slots, cores, memory);
             warden.watch(&identity, post.cluster, &handlers, &gauges)?;
-            let reporter = Reporter { identity: identity.clone(), handlers: handlers.clone(), log };
+            let reporter = Reporter {
+                identity: identity.clone(),
+                handlers: handlers.clone(),
+                log,
+                gauges: gauges.clone(),
+            };
             let reporting =
                 tokio::spawn(async move { reporter.run(|| store.neighbours().len()).await });
             let (mut is_restarting, mut is_out_of_memory) = (false, false);
@@ -253,6 +264,7 @@ impl Worker {
                 () = async {
                     lookout.watch(&identity, &handlers, &options).await;
                     is_restarting = true;
+                    identity.with(|state, now| state.worker.departure().drain_for_restart(now));
                     drain(&identity, options.drain_timeout).await;
                 }, if !notice.is_given() => Ok(()),
                 () = async {
@@ -282,45 +294,50 @@ impl Worker {
                 return Err(restart::replace_process(command, first_folder, &post).into());
             }
             lookout.note_ended(&identity);
-            let (is_moving, to) = identity.with(|state, _| {
-                (state.worker.departure().is_moving(), state.worker.departure().destination())
+            let (is_moving, must_leave, mut to) = identity.with(|state, _| {
+                let departure = state.worker.departure();
+                (departure.is_moving(), departure.must_leave(), departure.destination())
             });
-            if is_moving || to.is_some() {
-                match to {
-                    Some(to) => tracing::info!("moving to bank {to}, which has fewer workers"),
-                    None => {
-                        tracing::info!("joining anew: its bank is removed")
-                    }
-                }
+            if is_moving {
+                tracing::info!("joining anew: its bank is removed");
                 let known =
                     ClientOptions { join: post.first_bank.clone(), ..options.cluster.clone() };
-                let (cluster, wish) = (post.cluster, if is_moving { own_bank } else { to });
-                let search = async {
-                    let new = find_next_post(&node, &known, cluster, wish, &security).await?;
-                    if !is_moving {
-                        reach(&new, &security).await;
-                    }
-                    Ok::<_, Error>(new)
-                };
                 tokio::select! {
-                    new = search => (post, stay) = (Post { join: post.join, ..new? }, Duration::ZERO),
-                    () = tokio::time::sleep(RELOCATION), if !is_moving => {
-                        stay = (2 * stay).clamp(FIRST_STAY, LONGEST_STAY);
-                        tracing::warn!("staying at bank {}: the other does not answer", post.bank)
+                    new = find_next_post(&node, &known, post.cluster, own_bank, &security) => {
+                        (post, stay) = (Post { join: post.join, ..new? }, Duration::ZERO)
                     }
                     outcome = notice.runs_out() => return outcome,
                 }
                 continue;
             }
-            if identity.with(|state, _| state.worker.departure().must_leave()) {
+            if to.is_none() && must_leave {
                 tracing::info!(
                     "joining anew: a credential was revoked, or copies are left to hand over"
                 );
-                continue;
+            } else if to.is_none() {
+                // It has no id if a duplicate's hello overtook the answer to its own.
+                let worker = identity.id_if_joined().map(tracing::field::display);
+                tracing::warn!(worker, "fenced: dropping all tasks and joining anew");
+                let before = fenced_at.replace(Instant::now());
+                if own_bank.is_none() && before.is_some_and(|at| at.elapsed() < FENCED_AGAIN) {
+                    tokio::select! {
+                        better = node.better_bank(&post) => to = better,
+                        outcome = notice.runs_out() => return outcome,
+                    }
+                }
             }
-            // It has no id if a duplicate's hello overtook the answer to its own.
-            let worker = identity.id_if_joined().map(tracing::field::display);
-            tracing::warn!(worker, "fenced: dropping all tasks and joining anew");
+            // It goes straight there. To ask the first bank would burden the very one that a crowd must leave.
+            let Some(BankInfo { id: bank, replicas, .. }) = to else { continue };
+            tracing::info!("moving to bank {bank}, which has fewer workers");
+            let new = Post { bank, replicas, ..post.clone() };
+            tokio::select! {
+                () = reach(&new, &security) => (post, stay) = (new, Duration::ZERO),
+                () = tokio::time::sleep(RELOCATION) => {
+                    stay = (2 * stay).clamp(FIRST_STAY, LONGEST_STAY);
+                    tracing::warn!("staying at bank {}: the other does not answer", post.bank)
+                }
+                outcome = notice.runs_out() => return outcome,
+            }
         }
     }
 }
@@ -369,7 +386,7 @@ async fn refer(
         match (tokio::time::timeout(Duration::from_secs(5), &mut referral).await, wish) {
             (Ok(answer), _) => break answer?,
             (_, Some(wish)) => tracing::warn!("waiting for bank {wish} to be part of the cluster"),
-            (_, None) => tracing::warn!("waiting for any bank to answer"),
+            (_, None) => tracing::warn!("waiting for any bank to answer, and to have room"),
         }
     };
     let Answer::Banks(mut banks) = answer else { return Err(Error::Protocol) };

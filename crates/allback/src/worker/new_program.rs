@@ -27,7 +27,8 @@ impl NewProgram<'_> {
             let bounds = view();
             cx.poll_until(|| bounds.has_heard(job))?;
         }
-        Ok(cx.best(PROGRAM).and_then(|it| it.as_i64()))
+        let number = cx.bound(PROGRAM).and_then(|it| it.score.as_i64());
+        Ok(number.inspect(|&number| cx.note_program(number)))
     }
 
     /// The number for a type's `shape`, which is never zero. Banks store it, so it must not change.

@@ -2,7 +2,7 @@
 
 use allback_protocol::task::Place;
 
-use super::context::Context;
+use crate::run_state::Context;
 use crate::{Error, Task};
 
 impl Context {

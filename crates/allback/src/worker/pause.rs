@@ -16,11 +16,11 @@ use allback_store::Reader;
 use allback_worker::{Effects, Run};
 use tokio::runtime;
 
-use super::context::{Context, Gathered, Pause, Then};
-use super::escrow::Doubts;
-use super::flush::Flushes;
-use super::spending::Spending;
 use crate::TaskError;
+use crate::run_state::doubts::Doubts;
+use crate::run_state::flushes::Flushes;
+use crate::run_state::spending::Spending;
+use crate::run_state::{Context, Gathered, Pause, Then};
 
 impl Context {
     /// Has this task go on with `then` once `delay` has passed, without holding a thread meanwhile.
@@ -78,6 +78,9 @@ impl Context {
         if self.spending.open_scopes > 0 {
             // The scope would close before the rest of the task had spawned its members.
             return Err("a scope is filled in one go: wait before it or after it".into());
+        }
+        if self.spending.is_batched {
+            return Err("a task of a batch cannot pause".into());
         }
         // This counts the youngest children toward what the run has spent.
         self.children();

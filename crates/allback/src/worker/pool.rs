@@ -10,17 +10,16 @@ use allback_protocol::kind::TaskTypes;
 use allback_protocol::link::Time;
 use allback_worker::Worker;
 
-use super::burst::BurstLock;
-use super::context::{Context, Kept};
 use super::handlers::Handlers;
 use super::idle_list::{IdleList, Recruit};
-use super::memory::Gauges;
 use super::run_queues::RunQueues;
 use super::runner::Runner;
 use crate::node::{Identity, Mailbox, Pool, ThreadDemand};
+use crate::run_state::burst::BurstLock;
+use crate::run_state::gauges::Gauges;
+use crate::run_state::{Context, Kept};
+use crate::thread_stacks::STACK_BYTES;
 
-/// Provers recurse deeply, and a stack costs only what is used of it.
-const STACK_BYTES: usize = 16 << 20;
 /// Whoever sees work wakes at most this many, and they wake more if there is still work.
 const FAN_OUT: usize = 2;
 
@@ -121,10 +120,4 @@ fn run_as_batch() {
             libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed());
         }
     }
-}
-
-/// A thread on which the user's code can recurse as deeply as in a task. It has twice the stack, since the
-/// compiler may give the same code larger frames where another function calls it.
-pub(crate) fn large_stack() -> thread::Builder {
-    thread::Builder::new().stack_size(2 * STACK_BYTES)
 }

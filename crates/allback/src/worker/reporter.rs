@@ -7,15 +7,20 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::fs;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use allback_protocol::JobId;
 use allback_protocol::activity::{LONG_RUNS, LongRun, Machine, Report};
+use allback_protocol::{JobId, trace};
+use allback_worker::Call;
 
 use super::handlers::Handlers;
 use super::log::Log;
-use super::pool::large_stack;
+use super::sampler::Sampler;
+use super::waits;
 use crate::node::Identity;
+use crate::run_state::gauges::Gauges;
+use crate::thread_stacks::large_stack;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// So many looks make a report.
@@ -29,6 +34,7 @@ pub(super) struct Reporter {
     pub identity: Arc<Identity>,
     pub handlers: Arc<Handlers>,
     pub log: Arc<Log>,
+    pub gauges: Arc<Gauges>,
 }
 
 impl Reporter {
@@ -37,6 +43,7 @@ impl Reporter {
         tokio::select! {
             never = self.pass_lines_on() => never,
             never = self.sample_runs() => never,
+            never = self.send_recordings() => never,
             never = self.watch_machine(neighbours) => never,
         }
     }
@@ -59,16 +66,23 @@ impl Reporter {
     }
 
     async fn sample_runs(&self) -> Infallible {
-        let mut was_busy = false;
+        let (mut was_busy, mut begun) = (false, 0);
         loop {
-            while !was_busy && self.identity.with(|state, _| state.worker.runs().next().is_none()) {
+            // Short runs that come now and then would seldom be met by a beat.
+            let mut has_run = || {
+                let now = self.identity.with(|state, _| state.worker.runs_begun());
+                std::mem::replace(&mut begun, now) != now
+            };
+            while !has_run() && !was_busy {
                 self.identity.beat.notified().await;
             }
+            let (mut sampler, began) = (Sampler::default(), Instant::now());
             let mut looks = BTreeMap::<JobId, BTreeMap<String, u64>>::new();
-            for _ in 0..LOOKS {
+            for look in 0..LOOKS {
                 // Tasks that take turns at a steady beat would otherwise be seen in the same phase.
-                tokio::time::sleep(LOOK_INTERVAL.mul_f64(0.5 + fastrand::f64())).await;
-                self.identity.with(|state, _| {
+                let due = began + LOOK_INTERVAL.mul_f64(f64::from(look) + fastrand::f64());
+                tokio::time::sleep_until(due.into()).await;
+                let computing = self.identity.with(|state, _| {
                     for (call, _) in state.worker.runs() {
                         let name = self.handlers.name_of(call.label.kind, &call.payload);
                         let by_type = looks.entry(call.label.job).or_default();
@@ -77,17 +91,39 @@ impl Reporter {
                             None => _ = by_type.insert(name.into(), 1),
                         }
                     }
+                    sampler.look(&state.worker, &self.gauges)
                 });
+                sampler.watch(computing);
             }
+            tokio::time::sleep_until((began + LOOK_INTERVAL * LOOKS).into()).await;
+            let glance = sampler.average(LOOK_INTERVAL);
             let ms = LOOK_INTERVAL.as_millis() as u64;
             let of_job = |(job, by_type): (JobId, BTreeMap<_, u64>)| {
                 by_type.into_iter().map(move |(task, seen)| (job, task, seen * ms))
             };
             let slot_ms: Vec<_> = looks.into_iter().flat_map(of_job).collect();
-            if std::mem::replace(&mut was_busy, !slot_ms.is_empty()) || was_busy {
+            if std::mem::replace(&mut was_busy, !glance.jobs.is_empty()) || was_busy {
                 let long_runs = self.long_runs().await;
-                self.send(Report { slot_ms, long_runs, ..Report::default() });
+                self.send(Report { slot_ms, slots: Some(glance), long_runs, ..Report::default() });
             }
+        }
+    }
+
+    async fn send_recordings(&self) -> Infallible {
+        let handlers = self.handlers.clone();
+        let namer = move |call: &Call| handlers.name_of(call.label.kind, &call.payload).into();
+        self.identity.with(|state, _| state.worker.name_tasks_by(Box::new(namer)));
+        loop {
+            self.identity.traced.notified().await;
+            self.gauges.is_traced.store(true, Relaxed);
+            while self.identity.with(|state, now| {
+                let waits = waits::take_all(&self.gauges, self.identity.instant(now), now);
+                state.worker.send_recordings(waits, now)
+            }) {
+                self.identity.stir();
+                tokio::time::sleep(trace::INTERVAL).await;
+            }
+            self.gauges.is_traced.store(false, Relaxed);
         }
     }
 
@@ -106,7 +142,7 @@ impl Reporter {
         }
         let (handlers, worker) = (self.handlers.clone(), self.identity.id());
         let host = self.identity.host().to_string();
-        let describe = move |(mut call, age): (allback_worker::Call, Duration)| LongRun {
+        let describe = move |(mut call, age): (Call, Duration)| LongRun {
             seconds: age.as_secs() as u32,
             job: call.label.job,
             task: handlers.name_of(call.label.kind, &call.payload).into(),

@@ -13,6 +13,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use std::{env, fs, io};
 
+use super::former_post::POST;
 use super::handlers::Handlers;
 use crate::WorkerOptions;
 use crate::node::{Identity, Post};
@@ -94,15 +95,6 @@ pub(super) fn restore_name() {
     }
 }
 
-/// Where a process that has restarted belongs. It need not ask the first bank, which may be down.
-const POST: &str = "ALLBACK_RESTARTED_AT";
-
-/// Where this process was before it restarted. Its children inherit the variable, but not its id.
-pub(super) fn former_post() -> Option<Post> {
-    let (pid, post): (u32, Post) = serde_json::from_str(&env::var(POST).ok()?).ok()?;
-    (pid == std::process::id()).then_some(post)
-}
-
 /// Ends what the tasks have started, and becomes `command`. Returns only if it cannot.
 pub(super) fn replace_process(
     mut command: Command,
@@ -125,6 +117,5 @@ pub(super) fn replace_process(
             std::thread::sleep(Duration::from_millis(1));
         }
     }
-    super::signals::hold_through(&mut command);
-    command.exec()
+    super::signals::exec_holding(command)
 }

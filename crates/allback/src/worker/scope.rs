@@ -11,7 +11,7 @@ use allback_worker::{Call, Emitted, Handle};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::context::{Context, Gathered};
+use crate::run_state::{Context, Gathered};
 use crate::{Error, Task, payload};
 
 /// The place of a continuation whose members are still being spawned.

@@ -4,8 +4,8 @@ use allback_protocol::goal::GoalKey;
 use allback_protocol::scope::Role;
 use allback_protocol::task::{Place, rank};
 
-use super::context::Context;
-use super::repeats::Made;
+use crate::run_state::Context;
+use crate::run_state::repeats::Made;
 use crate::{Error, Task};
 
 impl Context {

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use allback_worker::Handle;
 
-use super::burst::BurstLock;
 use crate::Error;
 use crate::node::Identity;
+use crate::run_state::burst::BurstLock;
 
 /// Waits until `table` is no stub, or the task `can_go_on` with it anyway.
 pub(super) fn await_save(

@@ -6,7 +6,7 @@ use allback_protocol::link::Time;
 use allback_protocol::task::Place;
 use allback_worker::{Call, Run, Worker};
 
-use super::context::Context;
+use crate::run_state::Context;
 use crate::{Error, Task};
 
 impl Context {
@@ -45,6 +45,7 @@ impl Context {
         let instead = self.replacement(place, instead)?;
         self.spending.has_limit = true;
         self.with_own_run(|worker, run, now| worker.time_limits().limit(run, time, instead, now));
+        self.follow_witness_over_limit();
         Ok(())
     }
 
@@ -56,6 +57,7 @@ impl Context {
         let mut call = self.children().pop().expect("it was just spawned");
         self.spending.children_bytes = bytes;
         self.await_own_saves(&call.tables)?;
+        self.note_named(&call);
         self.gathered.iter().for_each(|gathered| gathered.hand_on(&mut call));
         Ok(call)
     }

@@ -2,11 +2,12 @@
 //!
 //! Otherwise it would travel after the run's end, with no task running, and the verdict would be late.
 
+use allback_protocol::slot_time::Cause;
 use allback_worker::{Call, Emitted, IN_SLOT_PATIENCE, Made, Outcome, WaitsFor};
 use tokio::sync::oneshot;
 
-use super::context::Context;
 use crate::Error;
+use crate::run_state::Context;
 
 impl Context {
     /// Sends the run's children ahead, unless it may keep them.
@@ -37,6 +38,7 @@ impl Context {
         &mut self,
         mut answer: oneshot::Receiver<Outcome>,
     ) -> Result<Outcome, Error> {
+        let _waiting = self.begin_wait(Cause::Bank);
         self.off_the_clock(|cx| {
             let soon = cx.identity.await_answer_within(&mut answer, IN_SLOT_PATIENCE);
             match cx.watch(soon)? {

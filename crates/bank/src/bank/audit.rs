@@ -10,17 +10,18 @@ use allback_protocol::status::Event;
 use allback_protocol::{BankId, EscrowId, JobId, ScopeId, TableId, WorkerId};
 
 use super::Bank;
-use super::child_batch::ChildBatch;
+use super::accounts::task_report::TaskReport;
 use super::events::Stamp;
-use super::holdings::{TaskHoldings, Waiting};
-use super::identities::Staged;
-use super::returned::Returned;
-use super::task_queue::TaskQueue;
-use super::task_report::TaskReport;
+use super::queue::holdings::TaskHoldings;
+use super::queue::task_queue::TaskQueue;
+use super::tasks::child_batch::ChildBatch;
+use super::tasks::task::Waiting;
+use super::workers::identities::Staged;
+use super::workers::returned::Returned;
 
 /// Where in a bank a piece of credit is.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Spot<'a> {
+pub(crate) enum Spot<'a> {
     Task(WorkerId),
     Queued,
     Pausing,
@@ -52,14 +53,9 @@ impl Bank {
         self.catalog.get(table).is_some_and(|record| record.digest.is_some())
     }
 
-    /// What it has done since it was created.
-    pub fn totals(&self) -> allback_protocol::status::Totals {
-        self.totals
-    }
-
-    /// How many log entries have been applied.
-    pub fn position(&self) -> u64 {
-        self.position
+    /// Whether it has heard that `escrow` is firm, and has not forgotten that.
+    pub fn knows_firm(&self, escrow: allback_protocol::EscrowId) -> bool {
+        self.escrows.is_firm(escrow)
     }
 
     /// How many of the batches from `bank` have been applied.
@@ -89,7 +85,7 @@ impl Bank {
 
     /// The live workers that can run tasks.
     pub fn workers(&self) -> impl Iterator<Item = WorkerId> {
-        super::queues::workers(&self.identities).map(|(&worker, _)| worker)
+        super::queue::queues::workers(&self.identities).map(|(&worker, _)| worker)
     }
 
     /// Whether a job is at rest here for a cut.
@@ -103,7 +99,7 @@ impl Bank {
     }
 
     /// How many workers and clients are live.
-    pub fn identities(&self) -> usize {
+    pub fn identity_count(&self) -> usize {
         self.identities.live.len()
     }
 
@@ -187,7 +183,7 @@ impl Bank {
     }
 
     /// Shows `visit` every piece of credit here, with where it is and since when.
-    pub(super) fn visit_credit<'a>(
+    pub(crate) fn visit_credit<'a>(
         &'a self,
         received: impl Fn(BankId, Lane) -> u64,
         mut visit: impl FnMut(Credit, Spot<'a>, Stamp),
@@ -211,7 +207,7 @@ impl Bank {
     }
 
     /// The shares of the tasks that are on disk, or were dropped there.
-    pub(super) fn bundles(&self) -> impl Iterator<Item = &Bundle> {
+    pub(crate) fn bundles(&self) -> impl Iterator<Item = &Bundle> {
         self.parts.spills().flat_map(|(_, spill)| spill.bundles()).chain(self.deferred.bundles())
     }
 
@@ -284,7 +280,7 @@ impl Bank {
 }
 
 /// Shows `visit` each task in memory that is alive and has its credit in holdings, but for continuations.
-pub(super) fn visit_waiting(bank: &Bank, mut visit: impl FnMut(&Waiting, Spot<'static>)) {
+pub(crate) fn visit_waiting(bank: &Bank, mut visit: impl FnMut(&Waiting, Spot<'static>)) {
     for (tasks, spot) in queues(bank) {
         tasks.levels().stacks().for_each(|stack| stack.tasks().visit(|task| visit(task, spot)));
     }

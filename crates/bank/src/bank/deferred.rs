@@ -9,22 +9,16 @@ use allback_protocol::blob::Blob;
 use allback_protocol::{AccountId, JobId};
 use serde::{Deserialize, Serialize};
 
-use super::child_batch::ChildBatch;
-use super::outputs::Stowed;
-use super::task_report::TaskReport;
-use super::{Bank, chores};
+use super::accounts::outputs::Stowed;
+use super::accounts::task_report::TaskReport;
+use super::tasks::child_batch::ChildBatch;
 
-/// Copying this many bytes takes about as long as dealing with one task.
-pub(super) const BYTES_PER_UNIT: usize = 128;
-const SHARES_PER_ITEM: usize = 1024;
+pub(super) const SHARES_PER_ITEM: usize = 1024;
 /// What it takes to throw away a batch of children without reading it.
-pub(super) const UNREAD_UNITS: usize = 256;
-
-/// How much more one entry may do of some kind of work. A task, result or share costs one unit.
-pub(super) struct Budget(usize);
+pub(crate) const UNREAD_UNITS: usize = 256;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct DeferredWork {
+pub(crate) struct DeferredWork {
     /// The lists take turns, so that a short one does not wait for a huge one.
     items: VecDeque<VecDeque<Deferred>>,
     /// The size of their results and children, but for those that an earlier release has left.
@@ -35,11 +29,11 @@ pub(super) struct DeferredWork {
     /// Tables, and scopes whose continuations have been dropped. No verdict waits for those.
     closing_later: VecDeque<AccountId>,
     /// How many kinds of work share the budget of the entry that is being applied.
-    busy_kinds: usize,
+    pub(super) busy_kinds: usize,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Deferred {
+pub(crate) enum Deferred {
     /// Take home the results of a task that has finished.
     Send(TaskReport),
     /// Undo the results of a run that does not count.
@@ -59,25 +53,6 @@ pub(super) enum Deferred {
         results: Stowed,
         counts: bool,
     },
-}
-
-impl Budget {
-    pub fn new(units: usize) -> Budget {
-        Budget(units)
-    }
-
-    pub fn left(&self) -> usize {
-        self.0
-    }
-
-    pub fn is_spent(&self) -> bool {
-        self.0 == 0
-    }
-
-    /// What was begun is finished, so this may be more than is left.
-    pub fn spend(&mut self, items: usize, bytes: usize) {
-        self.0 = self.0.saturating_sub(items + bytes / BYTES_PER_UNIT);
-    }
 }
 
 impl Deferred {
@@ -183,7 +158,7 @@ impl DeferredWork {
         }
     }
 
-    fn next_item(&mut self) -> Option<Deferred> {
+    pub(super) fn next_item(&mut self) -> Option<Deferred> {
         let mut list = self.items.pop_front()?;
         let item = list.pop_front();
         self.bytes = self.bytes.saturating_sub(item.as_ref().map_or(0, Deferred::bytes));
@@ -192,99 +167,16 @@ impl DeferredWork {
     }
 }
 
-impl Bank {
-    /// Whether earlier entries have left work, so that it needs another though nobody asks.
-    pub(crate) fn is_behind(&self) -> bool {
-        self.has_deferred_work()
-            || self.can_advance_removals()
-            || self.queues.must_spill(&self.parts, &self.cancelled)
-    }
-
-    /// Whether credit is still to move here, though nothing new comes.
-    pub(super) fn has_deferred_work(&self) -> bool {
-        chores::due(self) > 0 || self.channels.has_parked(&self.directory)
-    }
-
-    /// Divides this entry's budget among the [chores] that are due once its commands are applied.
-    pub(super) fn divide_budget(&mut self) {
-        let is_removing = self.can_advance_removals() || self.channels.has_parked(&self.directory);
-        self.deferred.busy_kinds = chores::due(self) + usize::from(is_removing);
-    }
-
-    /// One kind's part of this entry's budget.
-    pub(super) fn budget(&self) -> Budget {
-        Budget((self.rules.work_per_entry as usize).div_ceil(self.deferred.busy_kinds.max(1)))
-    }
-}
-
-pub(super) fn work_off(bank: &mut Bank, budget: &mut Budget) {
-    let size = |report: &TaskReport| {
-        let bytes = report.outputs.iter().map(|output| output.payload.len()).sum();
-        (1 + report.outputs.len() + report.tables.len(), bytes)
-    };
-    while !budget.is_spent()
-        && let Some(item) = bank.deferred.next_item()
-    {
-        let (items, bytes) = match &item {
-            Deferred::Send(report) | Deferred::Undo(report) => size(report),
-            Deferred::Unstow { .. } => (1, 0),
-            Deferred::Discard(_) => (UNREAD_UNITS, 0),
-            Deferred::GiveBack(shares) => (shares.len(), 0),
-            Deferred::Spend(sums) | Deferred::Abandon(sums) => (sums.len().min(SHARES_PER_ITEM), 0),
-            Deferred::Unmap(_) => (4 * SHARES_PER_ITEM, 0),
-        };
-        budget.spend(items, bytes);
-        match item {
-            Deferred::Send(report) => bank.send_home(report),
-            Deferred::Undo(report) => report.discard(&mut bank.ledger),
-            Deferred::Discard(children) => {
-                let holdings = children.scrap(&mut bank.parts.scrap);
-                bank.deferred.add(holdings.discard(&mut bank.ledger));
-            }
-            Deferred::GiveBack(all) => all.into_iter().for_each(|it| bank.ledger.give_back(it)),
-            Deferred::Spend(bundle) => spend(bank, bundle, Deferred::Spend, |bank, share| {
-                bank.ledger.give_back(share);
-            }),
-            Deferred::Abandon(bundle) => {
-                spend(bank, bundle, Deferred::Abandon, Bank::abandon_scope)
-            }
-            Deferred::Unmap(blobs) => drop(blobs),
-            Deferred::Unstow { report, results, counts: true } => {
-                let report = TaskReport { outputs: bank.jobs.files.unstow(results), ..report };
-                let (items, bytes) = size(&report);
-                budget.spend(items, bytes);
-                bank.send_home(report);
-            }
-            Deferred::Unstow { report, results, counts: false } => {
-                bank.jobs.files.discard(results);
-                report.discard(&mut bank.ledger);
-            }
-        }
-    }
-}
-
-/// Gives back a part of a bundle, and has `end` deal with the last unit of each sum.
-fn spend(
-    bank: &mut Bank,
-    mut sums: Bundle,
-    rest: fn(Bundle) -> Deferred,
-    end: fn(&mut Bank, Share),
-) {
-    for _ in 0..SHARES_PER_ITEM {
-        let Some(share) = sums.spend(&mut bank.ledger) else { return };
-        end(bank, share);
-    }
-    bank.deferred.add([rest(sums)]);
-}
-
 #[cfg(test)]
 mod tests {
     use allback_protocol::task::{Kind, Place};
     use allback_protocol::{BankId, WorkerId};
 
-    use super::super::contents::Contents;
-    use super::super::task::Task;
     use super::*;
+    use crate::Bank;
+    use crate::bank::tables::TablesView;
+    use crate::bank::tables::contents::Contents;
+    use crate::bank::tasks::task::Task;
 
     const TABLES: usize = 200_000;
 
@@ -302,7 +194,7 @@ mod tests {
     #[test]
     fn very_many_tables_are_freed_a_part_at_a_time() {
         let mut bank = Bank::new(BankId::FIRST);
-        let shares: Vec<_> = (0..TABLES).map(|_| bank.open_table(None)).collect();
+        let shares: Vec<_> = (0..TABLES).map(|_| TablesView!(bank).open_table(None)).collect();
         bank.deferred.give_back(shares.into_iter());
         expect_all_freed_in_parts(bank);
     }
@@ -311,9 +203,9 @@ mod tests {
     fn so_is_a_very_long_chain() {
         let mut bank = Bank::new(BankId::FIRST);
         let born = WorkerId { bank: BankId::FIRST, serial: 0 };
-        let head = (1..TABLES).fold(bank.open_table(None), |inner, _| {
+        let head = (1..TABLES).fold(TablesView!(bank).open_table(None), |inner, _| {
             let (references, since) = (vec![(inner, Default::default())], Default::default());
-            bank.open_table(Some(Contents {
+            TablesView!(bank).open_table(Some(Contents {
                 references,
                 cleanup: None,
                 born,

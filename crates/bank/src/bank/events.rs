@@ -11,18 +11,18 @@ const FENCES_REMEMBERED: usize = 8;
 
 /// A bank's latest events.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Events {
+pub struct Events {
     bank: BankId,
-    pub unix_ms: u64,
+    pub(crate) unix_ms: u64,
     forgotten: u64,
     latest: VecDeque<Event>,
     /// Kept apart, so that a status can tell them however many tables were freed since.
-    pub fences: VecDeque<Fence>,
+    pub(crate) fences: VecDeque<Fence>,
 }
 
 /// A moment by the leader's clock, to the second. Only explanations use it. The default is unknown.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Stamp(u32);
+pub struct Stamp(u32);
 
 impl Stamp {
     pub fn seconds_until(self, now: Stamp) -> Option<u32> {
@@ -31,20 +31,20 @@ impl Stamp {
 }
 
 impl Events {
-    pub(super) fn new(bank: BankId) -> Self {
+    pub(crate) fn new(bank: BankId) -> Self {
         Events { bank, unix_ms: 0, forgotten: 0, latest: VecDeque::new(), fences: VecDeque::new() }
     }
 
-    pub(super) fn now(&self) -> Stamp {
+    pub(crate) fn now(&self) -> Stamp {
         Stamp((self.unix_ms / 1000) as u32)
     }
 
     /// How many there have ever been.
-    pub(super) fn count(&self) -> u64 {
+    pub(crate) fn count(&self) -> u64 {
         self.forgotten + self.latest.len() as u64
     }
 
-    pub(super) fn push(&mut self, kind: EventKind) {
+    pub(crate) fn push(&mut self, kind: EventKind) {
         let seq = self.count();
         self.latest.push_back(Event { bank: self.bank, seq, unix_ms: self.unix_ms, kind });
         if self.latest.len() > REMEMBERED {
@@ -53,7 +53,7 @@ impl Events {
         }
     }
 
-    pub(super) fn note_fence(&mut self, fence: Fence) {
+    pub(crate) fn note_fence(&mut self, fence: Fence) {
         self.fences.push_back(fence);
         if self.fences.len() > FENCES_REMEMBERED {
             self.fences.pop_front();
@@ -63,5 +63,15 @@ impl Events {
     /// The remembered events from `seq` on.
     pub fn since(&self, seq: u64) -> impl Iterator<Item = &Event> {
         self.latest.iter().skip(seq.saturating_sub(self.forgotten) as usize)
+    }
+
+    /// The leader's wall clock, as last logged.
+    pub fn unix_ms(&self) -> u64 {
+        self.unix_ms
+    }
+
+    /// The latest fences.
+    pub fn fences(&self) -> &VecDeque<Fence> {
+        &self.fences
     }
 }

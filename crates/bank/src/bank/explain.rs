@@ -9,11 +9,11 @@ use allback_protocol::{AccountId, WorkerId};
 use super::Bank;
 use super::audit::{Spot, visit_waiting};
 use super::events::Stamp;
-use super::holdings::Waiting;
-use super::identities::Identity;
+use super::tasks::task::Waiting;
+use super::workers::identities::Identity;
 
 /// Reading this many tasks, tables or shares takes some 20 ms.
-pub(crate) const QUICK_ITEMS: usize = 100_000;
+pub const QUICK_ITEMS: usize = 100_000;
 
 impl Spot<'_> {
     fn describe(self, Bank { id: bank, identities, escrows, .. }: &Bank) -> (HolderKind, String) {
@@ -51,7 +51,7 @@ impl Spot<'_> {
 
 impl Bank {
     /// How many items an explanation reads, if that is quick enough to be done between two entries.
-    pub(crate) fn quick_items(&self) -> Option<usize> {
+    pub fn quick_items(&self) -> Option<usize> {
         let handles: usize = self.identities.live.values().map(|it| it.handles.len()).sum();
         let bytes = self.frontier().bytes() + self.parts.scrap.bytes() + self.shared.bytes();
         let tasks = bytes / FRONTIER_TASK_BYTES;
@@ -62,7 +62,8 @@ impl Bank {
         (items <= QUICK_ITEMS && self.deferred.len() == 0).then_some(items)
     }
 
-    pub(crate) fn explain(&self, account: AccountId) -> Explanation {
+    /// Who at this bank holds the credit of `account`.
+    pub fn explain(&self, account: AccountId) -> Explanation {
         let now = self.events.now();
         let mut spots = BTreeMap::<Spot, (u64, Option<u32>)>::new();
         let mut count = |of, spot, since: Stamp| {

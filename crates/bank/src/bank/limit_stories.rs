@@ -15,8 +15,9 @@ use allback_protocol::wait::Need;
 use allback_protocol::{BankId, JobId, TableId, TaskId, WorkerId, codec};
 
 use super::Bank;
-use super::task::Task;
-use super::task_report::TaskReport;
+use super::accounts::task_report::TaskReport;
+use super::tables::TablesView;
+use super::tasks::task::Task;
 use crate::Rules;
 use crate::command::{Command, Shortage};
 
@@ -112,7 +113,7 @@ fn output(bytes: usize) -> Output {
 }
 
 /// How long this thread has been on a core. Unlike the time that has passed, other programs do not add to it.
-pub(super) fn computed() -> Duration {
+pub(crate) fn computed() -> Duration {
     rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap()
 }
 
@@ -373,7 +374,7 @@ fn members_of_small_cancelled_scopes_are_dropped_unread_though_other_tasks_lie_a
         story.apply(Command::SpillAbove(Some(2_000_000)));
         let (bank, born, mut rng) = (&mut story.bank, story.worker, fastrand::Rng::with_seed(0));
         let mut job = bank.ledger.open();
-        let [mut unused, mut used] = [(); 2].map(|_| bank.open_table(None));
+        let [mut unused, mut used] = [(); 2].map(|_| TablesView!(bank).open_table(None));
         let (mut scopes, mut others) = (Vec::new(), Vec::new());
         for n in 0..SCOPES {
             let (mut scope, is_cancelled) = (bank.ledger.open(), n % 100 > 0);
@@ -430,7 +431,7 @@ fn tasks_that_are_sifted_out_come_into_memory_no_faster_than_they_go_back_to_dis
         story.apply(Command::Fence(story.worker));
         story.apply(Command::SpillAbove(Some(SPILL_ABOVE)));
         let (bank, born) = (&mut story.bank, story.worker);
-        let (mut job, mut table) = (bank.ledger.open(), bank.open_table(None));
+        let (mut job, mut table) = (bank.ledger.open(), TablesView!(bank).open_table(None));
         let mut scopes = Vec::new();
         for _ in 0..3000 {
             let mut scope = bank.ledger.open();
@@ -744,12 +745,12 @@ fn a_few_children_are_not_placed_after_all_those_of_another_job() {
         let mut job = bank.ledger.open();
         for _ in 0..batches {
             let child = Task::first(bank.ledger.split(&mut job), Kind(0), Vec::new(), &[], born);
-            bank.parts.add_unplaced([super::child_batch::ChildBatch::new(&[], [child])]);
+            bank.parts.add_unplaced([super::tasks::child_batch::ChildBatch::new(&[], [child])]);
         }
         job.account()
     });
     bank.apply(&[]);
-    assert_eq!(bank.parts.jobs_with(super::job_part::Has::Unplaced), jobs[..1]);
+    assert_eq!(bank.parts.jobs_with(super::tasks::job_part::Has::Unplaced), jobs[..1]);
 }
 
 #[test]
@@ -1158,7 +1159,9 @@ fn a_job_is_told_why_it_waits_however_many_others_do() {
     });
     for reply in story.ask(unknown) {
         let Reply::Job(job) = reply else { panic!("it was refused") };
-        assert!(story.bank.unmatched(Some(job)).map(|wait| wait.account).eq([Some(job)]));
+        let Bank { id, queues, identities, parts, jobs, directory, .. } = &story.bank;
+        let waits = queues.waits_for_workers(Some(job), *id, identities, parts, jobs, directory);
+        assert!(waits.map(|wait| wait.account).eq([Some(job)]));
     }
 }
 
@@ -1191,7 +1194,18 @@ fn tasks_of_many_unknown_kinds_share_a_queue_and_are_still_explained_and_cancell
     let share = bank.ledger.open();
     let other = share.account();
     bank.place_here(Place::Anywhere, Task::first(share, late, Vec::new(), &[], story.worker));
-    let waits = Vec::from_iter(bank.unmatched(Some(other)).map(|wait| wait.need));
+    let waits = Vec::from_iter(
+        bank.queues
+            .waits_for_workers(
+                Some(other),
+                bank.id,
+                &bank.identities,
+                &bank.parts,
+                &bank.jobs,
+                &bank.directory,
+            )
+            .map(|wait| wait.need),
+    );
     assert!(matches!(&waits[..], [Need::Worker(it)] if it.fingerprint == late.to_string()));
     bank.handle_cancel(job);
     while bank.is_behind() {
@@ -1292,7 +1306,8 @@ fn nobody_is_told_to_cancel_a_cleanup_that_is_put_off() {
         story.commit(Commit { erred, ..Commit::default() });
         story.apply(Command::Clock { unix_ms: minute * 60_000 });
     }
-    let (job, need) = story.bank.troubles().pop_first().unwrap();
+    let (job, need) =
+        story.bank.queues.troubles(&story.bank.identities, &story.bank.parts).pop_first().unwrap();
     assert!(matches!(story.ask([Request::Cancel(job)])[..], [Reply::Refused(_)]));
     assert!(matches!(need, Need::Cleanup { .. }), "{need:?}");
 }

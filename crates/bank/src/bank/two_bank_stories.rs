@@ -16,13 +16,16 @@ use allback_protocol::task::{Kind, Label, Members, Output, Place, Spawn};
 use allback_protocol::{BankId, JobId, TaskId, WorkerId, codec};
 use bytes::Bytes;
 
-use super::channel::Item;
-use super::opening::Opening;
-use super::scopes::Scope;
-use super::task::Task;
-use super::task_report::{Ending, TaskReport};
+use super::Bank;
+use super::accounts::opening::Opening;
+use super::accounts::scopes::Scope;
+use super::accounts::task_report::{Ending, TaskReport};
+use super::exchange::item::Item;
+use super::shared::ScopesView;
+use super::tables::TablesView;
+use super::tasks::task::Task;
+use crate::Rules;
 use crate::command::Command;
-use crate::{Bank, Rules};
 
 const KIND: Kind = Kind(8);
 
@@ -260,7 +263,7 @@ fn a_bank_hears_of_the_cancellation_and_the_end_of_just_the_scopes_of_which_it_w
     let open = |bank: &mut Bank| {
         let then = Task::first(bank.ledger.open(), KIND, Vec::new(), &[], identity(bank));
         let share = bank.ledger.open();
-        bank.keep_scope(share.account(), Scope::before(then, Default::default()));
+        ScopesView!(bank).keep_scope(share.account(), Scope::before(then, Default::default()));
         share
     };
     let (mut sent, passed_on) = (open(&mut first), open(&mut first));
@@ -361,6 +364,21 @@ fn a_client_cannot_fill_a_bank_with_the_references_inside_tables() {
     assert!(matches!(ask(&mut first, open), Reply::Table(..)));
 }
 
+/// A task would otherwise lose its last tables at every run, and never be told why.
+#[test]
+fn a_worker_is_warned_of_the_limit_on_references_before_a_put_that_has_returned_could_be_refused() {
+    let [_, mut bank] = two_banks();
+    bank.rules.tasks_references = 1600;
+    let Reply::Table(inner, extent) = ask(&mut bank, Request::OpenTable) else { panic!() };
+    let (references, job) = (vec![(inner, extent); 9], Some(JobId::new(BankId::FIRST, 0)));
+    let open = Request::OpenTableWith(Contents { references, cleanup: None, job });
+    let mut since_warning = 0;
+    while matches!(ask(&mut bank, open.clone()), Reply::Table(..)) {
+        since_warning += u32::from(bank.contents.may_refuse_references(&bank.rules));
+    }
+    assert_eq!(since_warning, 11, "a sixteenth of the limit was left");
+}
+
 #[test]
 fn tasks_cannot_fill_a_bank_with_the_references_inside_tables() {
     let over = Reply::Refused(Refusal::OverLimit(Limit::TasksReferences));
@@ -448,7 +466,7 @@ fn scopes_that_nest_deeply_over_two_banks_are_lifted_in_few_hops() {
 #[test]
 fn a_bank_frees_what_it_has_held_back_without_a_word_to_or_from_another() {
     let [mut first, _] = two_banks();
-    let table = first.open_table(None);
+    let table = TablesView!(first).open_table(None);
     first.epochs.hold_back([table]);
     first.apply(&[]);
     assert_eq!((first.catalog.len(), first.channels.bytes()), (0, 0));
@@ -462,7 +480,8 @@ fn a_disowned_reader_does_not_go_to_another_bank_when_its_worker_is_fenced() {
     let mut parent =
         second.identities.committing(worker).tasks.remove(TaskId::delivered(0)).unwrap();
     for key in 0..20 {
-        let (share, table) = (second.ledger.split(&mut parent.job), second.open_table(None));
+        let (share, table) =
+            (second.ledger.split(&mut parent.job), TablesView!(second).open_table(None));
         second.place_here(Place::Reader(key), Task::first(share, KIND, vec![table], &[], worker));
     }
     parent.discard(&mut second.ledger);
@@ -485,7 +504,7 @@ fn a_disowned_reader_does_not_go_to_another_bank_when_its_worker_is_fenced() {
 fn what_is_held_back_for_a_write_off_waits_for_every_bank() {
     let [mut first, mut second] = two_banks();
     apply(&mut second, Command::Route { bank: first.id, reachable: true, open: true });
-    let table = first.open_table(None);
+    let table = TablesView!(first).open_table(None);
     first.epochs.hold_back_everywhere(
         table,
         &mut first.ledger,
@@ -504,7 +523,8 @@ fn a_bank_that_is_away_owns_no_keys_of_a_new_job_though_it_has_never_had_a_worke
     for (away, owners) in [(vec![BankId(1)], 1), (Vec::new(), 2)] {
         apply(&mut first, Command::Away(away));
         let job = submit(&mut first, &owners.to_string());
-        first.goal_owner(job, GoalKey::of(b"goal"));
+        let Bank { parts, jobs, directory, channels, .. } = &mut first;
+        parts.goal_owner(job, GoalKey::of(b"goal"), jobs, directory, channels);
         assert_eq!(first.parts.get(job).unwrap().goals.owners.len(), owners);
     }
 }
@@ -517,7 +537,8 @@ fn nor_does_one_that_has_only_just_stopped_answering() {
     {
         apply(&mut first, Command::Route { bank: second.id, reachable: *reachable, open: false });
         let job = submit(&mut first, &n.to_string());
-        first.goal_owner(job, GoalKey::of(b"goal"));
+        let Bank { parts, jobs, directory, channels, .. } = &mut first;
+        parts.goal_owner(job, GoalKey::of(b"goal"), jobs, directory, channels);
         assert_eq!(first.parts.get(job).unwrap().goals.owners.len(), *owners);
     }
 }
@@ -552,7 +573,9 @@ fn tasks_that_only_another_bank_can_run_go_there_as_it_runs_short() {
     while first.is_behind() {
         first.apply(&[]);
     }
-    assert_eq!((first.queues.len(&first.parts), first.unmatched(None).count()), (10_000, 0));
+    let Bank { id, queues, identities, parts, jobs, directory, .. } = &first;
+    let waits = queues.waits_for_workers(None, *id, identities, parts, jobs, directory).count();
+    assert_eq!((queues.len(parts), waits), (10_000, 0));
 
     assert!(first.queues.strays(&first.parts, second.id, &first.directory) == [(strays, (0, 0))]);
     assert!(second.queues.is_short_of(&second.parts, strays, (0, 0), STOCK));

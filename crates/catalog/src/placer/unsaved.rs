@@ -1,7 +1,7 @@
 //! Tables that are asked for before they are saved.
 //!
 //! A task's put may return before its save. The putter then keeps saying that it is at it. Readers are told who that
-//! is, and get their sources as soon as there are any. If it falls silent, they are told that too. That is a guess, on which
+//! is, and get their sources as soon as there are any. If it is fenced or falls silent, they are told that too. That is a guess, on which
 //! no promise rests: whether an escrow is void is decided in the log.
 
 use std::collections::BTreeMap;
@@ -15,6 +15,9 @@ use crate::{Catalog, Change, Record};
 
 /// Two leases. A putter that lives says so ten times meanwhile.
 const SILENCE: Time = Time::from_secs(5);
+/// A new leader has heard within this time from every putter that it has not fenced. Runs that wait for a lost table are in
+/// vain, and P5 allows 5 s of that.
+const FIRST_SILENCE: Time = Time::from_secs(3);
 /// A longer time between two timeouts is the leader's own pause, and no putter's silence.
 const LONGEST_TICK: Time = Time::from_secs(1);
 
@@ -31,6 +34,8 @@ struct Unsaved {
     putter: Option<(WorkerId, bool)>,
     /// How long the leader had listened at the putter's last word, or else at the first question.
     heard: Time,
+    /// Whether its putter is no longer live.
+    is_forsaken: bool,
     /// Who waits for its sources, whether it will pass the table on, and when it last asked.
     readers: BTreeMap<WorkerId, (bool, Time)>,
 }
@@ -55,13 +60,15 @@ impl UnsavedTables {
     }
 
     fn entry(&mut self, table: TableId) -> &mut Unsaved {
-        let new = Unsaved { putter: None, heard: self.listened, readers: BTreeMap::new() };
+        let (heard, readers) = (self.listened, BTreeMap::new());
+        let new = Unsaved { putter: None, heard, is_forsaken: false, readers };
         self.by_id.entry(table).or_insert(new)
     }
 
     fn news(&self, table: TableId) -> Option<Answer> {
         let unsaved = self.by_id.get(&table)?;
-        if self.listened >= unsaved.heard + SILENCE {
+        let silence = if unsaved.putter.is_some() { SILENCE } else { FIRST_SILENCE };
+        if unsaved.is_forsaken || self.listened >= unsaved.heard + silence {
             return Some(Answer::Forsaken);
         }
         unsaved.putter.map(|(putter, is_obstructed)| Answer::Unsaved { putter, is_obstructed })
@@ -90,6 +97,18 @@ impl Placer {
                 self.answer(reader, table, Answer::Unsaved { putter: from, is_obstructed });
             }
         }
+    }
+
+    /// Tells the readers of each unsaved table whose putter `is_gone`. Call it with every timeout.
+    pub fn handle_gone_putters(&mut self, is_gone: impl Fn(WorkerId) -> bool) {
+        let mut readers = Vec::new();
+        for (&table, unsaved) in self.unsaved.by_id.iter_mut().filter(|it| !it.1.is_forsaken) {
+            if unsaved.putter.is_some_and(|(putter, _)| is_gone(putter)) {
+                unsaved.is_forsaken = true;
+                readers.extend(unsaved.readers.keys().map(|&reader| (reader, table)));
+            }
+        }
+        readers.into_iter().for_each(|(it, table)| self.answer(it, table, Answer::Forsaken));
     }
 
     /// Takes word that `from` will never save `table`.

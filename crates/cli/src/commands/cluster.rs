@@ -230,6 +230,9 @@ fn event_json(event: &Event) -> Value {
         EventKind::TableFreed { table } => {
             json!({ "event": "table_freed", "table": table.to_string() })
         }
+        EventKind::Outvoted { job, name, host } => {
+            json!({ "event": "outvoted", "job": job.to_string(), "name": name, "host": host })
+        }
         EventKind::CleanupFailed { error } => json!({ "event": "cleanup_failed", "error": error }),
         EventKind::Removal { bank, stage } => {
             json!({ "event": "removal", "removed": bank, "stage": stage })

@@ -6,8 +6,8 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use allback::status::{JobStatus, Verdict, Wait};
-use allback::{BackupFlags, Client, ClientOptions, DynamicTask, Job};
+use allback::status::{JobStatus, SlotUse, Verdict, Wait};
+use allback::{BackupFlags, Client, ClientOptions, DynamicTask, Fraction, Job, JobOptions};
 use allback_protocol::text::{indented, one_line};
 use allback_prover::{Program, Shipped, Start};
 use anyhow::{Context, Result, bail};
@@ -58,6 +58,9 @@ pub struct SubmitArgs {
     owner: Option<String>,
     #[command(flatten)]
     settings: SettingsArgs,
+    /// Its tasks are repeatable: have a second host confirm this part of them, from 0 to 1. See docs/evidence.md
+    #[arg(long, value_name = "FRACTION")]
+    recheck: Option<Fraction>,
     /// Send this along, for workers with --allow-programs to run: a Python file with the modules
     /// beside it, a folder of Python, or an executable prover. See docs/programs.md
     #[arg(long, value_name = "PATH")]
@@ -88,10 +91,10 @@ pub struct RetryArgs {
 pub struct NewProgram {
     /// Run the rest of the job with this, in place of the program that it was submitted with
     #[arg(long, value_name = "PATH")]
-    program: Option<PathBuf>,
+    pub program: Option<PathBuf>,
     /// Start the program by these words instead, in the folder that has its files
     #[arg(last = true, requires = "program")]
-    command: Vec<String>,
+    pub command: Vec<String>,
 }
 
 impl NewProgram {
@@ -139,7 +142,9 @@ pub fn submit(args: SubmitArgs, out: Output) -> Result<Exit> {
         // Once the job is on its way, giving up could not tell whether it has started.
         client.home_of(&args.job.name)?;
         let owner = args.owner.filter(|owner| !owner.is_empty());
-        let client = args.backups.apply(client.with_job_options(args.settings.options(owner)));
+        let options =
+            args.recheck.into_iter().fold(args.settings.options(owner), JobOptions::recheck);
+        let client = args.backups.apply(client.with_job_options(options));
         let client = &match args.on_failure {
             OnFailure::Fail => client,
             OnFailure::Park => client.parking_failures(),
@@ -316,6 +321,8 @@ pub fn to_text(job: &JobStatus) -> String {
         ("tasks unfinished", job.unfinished),
         ("tasks parked", job.parked.tasks),
         ("rewinds", job.rewinds),
+        ("runs confirmed", job.rechecked.as_ref().map_or(0, |it| it.confirmed)),
+        ("runs unchecked", job.rechecked.as_ref().map_or(0, |it| it.unchecked)),
         ("runs replaced", tally.replaced.into()),
         ("shared goals", job.shared.goals),
         ("shared hits", job.shared.hits),
@@ -329,12 +336,25 @@ pub fn to_text(job: &JobStatus) -> String {
     let bounds =
         job.bounds.iter().map(|(name, best)| [format!("  bound {name}"), best.to_string()]);
     let cost = ["  slot-seconds".into(), format!("{:.3}", job.slot_seconds)];
-    let rows = output::table(
-        settings::rows(&job.settings).chain(counts).chain([cost]).chain(counters).chain(bounds),
-    );
+    let figures = counts.chain([cost]).chain(slot_rows(job)).chain(counters).chain(bounds);
+    let rows = output::table(settings::rows(&job.settings).chain(figures));
     let parked = job.parked.reasons.iter().map(|reason| format!("\nparked: {}", indented(reason)));
     let parked = String::from_iter(parked);
     format!("job {}: {}\n{rows}{parked}", one_line(&job.name), indented(state(job)))
+}
+
+/// What the slots do now, or what they have done in all if the job has ended.
+fn slot_rows(job: &JobStatus) -> Vec<[String; 2]> {
+    let Some(slots) = &job.slots else { return Vec::new() };
+    if job.verdict.is_some() {
+        let mut average = SlotUse::default();
+        average.add(&slots.seconds, 1.0 / slots.measured_seconds);
+        return vec![["  average slots".into(), average.to_string()]];
+    }
+    let table = slots.table.filter(|_| slots.table_slots >= 0.05).map(|table| {
+        ["  most awaited".into(), format!("table {table}, by {:.1} slots", slots.table_slots)]
+    });
+    [["  slots".into(), slots.now.to_string()]].into_iter().chain(table).collect()
 }
 
 pub fn state(job: &JobStatus) -> String {

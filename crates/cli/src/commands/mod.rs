@@ -13,11 +13,13 @@ pub mod node;
 mod payload;
 pub mod ready;
 pub mod removal;
+pub mod report;
 pub mod restore;
 mod settings;
 pub mod slurm;
 pub mod stop;
 pub mod suspend;
+pub mod trace;
 pub mod up;
 pub mod worker;
 

@@ -32,12 +32,14 @@ impl SettingsArgs {
 
 /// A row of a job's status for each setting that is not the default.
 pub fn rows(settings: &JobSettings) -> impl Iterator<Item = [String; 2]> {
-    let JobSettings { owner, weight, deadline_unix_ms, .. } = settings;
+    let JobSettings { owner, weight, deadline_unix_ms, recheck, barred, .. } = settings;
     let date = |ms| humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(ms));
     let rows = [
         ("owner", (!owner.is_empty()).then(|| owner.clone())),
         ("weight", (*weight != Weight::default()).then(|| weight.to_string())),
         ("deadline", deadline_unix_ms.map(|ms| date(ms).to_string())),
+        ("recheck", settings.is_rechecked().then(|| recheck.to_string())),
+        ("hosts barred", (!barred.is_empty()).then(|| Vec::from_iter(barred.clone()).join(", "))),
     ];
     rows.into_iter().filter_map(|(name, value)| Some([format!("  {name}"), value?]))
 }

@@ -48,6 +48,9 @@ pub struct ResumeArgs {
     owner: Option<String>,
     #[command(flatten)]
     settings: SettingsArgs,
+    /// For a rechecked job: no host whose runs count in the copy unchecked has been caught or disputed since
+    #[arg(long)]
+    trust_unchecked: bool,
     /// Then do as `allback wait` does
     #[arg(long)]
     wait: bool,
@@ -92,7 +95,8 @@ pub fn resume(args: ResumeArgs, out: Output) -> Result<Exit> {
         let job = loop {
             let shipped = program.as_ref().map(|it| put(it, client)).transpose()?;
             let (name, program) = (args.name.clone(), shipped.map(|it| it.table().clone()));
-            match client.resume_as((&args.place).into(), ResumeOptions { name, program }, digest) {
+            let options = ResumeOptions { name, program };
+            match client.resume_as((&args.place).into(), options, digest, args.trust_unchecked) {
                 // That has voided the program's table, which can be put anew.
                 Err(allback::Error::Fenced) => {}
                 job => break job?,

@@ -25,7 +25,9 @@ fn only_its_putter_says_which_bytes_a_table_has() {
             FromBank::Receipt { replies, .. } => Some(replies),
             _ => None,
         };
-        let replies = ask(&mut putter, &ToBank::Commit { seq: 1, commit: &open }, opened).await;
+        let replies =
+            ask(&mut putter, &ToBank::Commit { seq: 1, commit: &open, patience_us: 0 }, opened)
+                .await;
         let Some([Reply::Table(table, _)]) = replies.as_deref() else { panic!("{replies:?}") };
         let copies = |byte| {
             let digest = Digest { len: 1, checksum: [byte; 32], likeness: Likeness([0; 16]) };
@@ -44,7 +46,8 @@ fn only_its_putter_says_which_bytes_a_table_has() {
             let is_over = |it: FromBank| {
                 matches!(it, FromBank::Receipt { .. } | FromBank::Fenced).then_some(())
             };
-            ask(&mut forger, &ToBank::Commit { seq: 1, commit: &commit }, is_over).await
+            ask(&mut forger, &ToBank::Commit { seq: 1, commit: &commit, patience_us: 0 }, is_over)
+                .await
         };
         tokio::select! {
             _ = forge => {}

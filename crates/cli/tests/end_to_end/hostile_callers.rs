@@ -272,7 +272,11 @@ impl Link {
 
     fn commit(&mut self, commit: Commit) -> Option<Vec<Reply>> {
         self.commits += 1;
-        self.send(&[ToBank::Commit { seq: self.commits, commit: &codec::encode(&commit) }]);
+        self.send(&[ToBank::Commit {
+            seq: self.commits,
+            commit: &codec::encode(&commit),
+            patience_us: 0,
+        }]);
         self.wait_for(
             |it| if let FromBank::Receipt { replies, .. } = it { Some(replies) } else { None },
         )

@@ -69,6 +69,7 @@ fn settings_outlast_a_repeated_submission_a_stop_and_a_suspension() {
     up.run("update job --weight 2.5 --deadline 2100-01-01T00:00:00Z --json").json();
     let settings = json!({
         "owner": "acme", "weight": 2.5, "deadline_unix_ms": 4_102_444_800_000_u64, "updates": 1,
+        "recheck": 0.0, "barred": [],
     });
     assert_eq!(up.run(&submit).json()["settings"], settings);
     up.run(&format!("submit job {task} --owner other")).assert_error("already submitted");

@@ -180,6 +180,43 @@ fn a_shipped_prover_may_spawn_its_own_type_with_its_version() {
     assert_eq!(done(&up.client().job("job").unwrap()).tally.finished, 2);
 }
 
+#[test]
+fn a_program_that_was_put_for_one_owner_gives_the_jobs_of_another_processes_of_their_own() {
+    let turn = Turn::take();
+    let script = "echo allback 2 go; runs=0; while read -r _ id _ _ _ n; do runs=$((runs + 1))\n\
+                  [ $n = 0 ] && echo $id spawn go : 1; echo $id max runs $runs; echo $id done; done";
+    let start = allback_prover::Start::Command(["sh", "-c", script].map(String::from).into());
+    let up = Up::new(&turn, "--allow-programs --workers 1 --banks 1 --slots 1");
+    let client = up.client();
+    let of = |owner| client.with_job_options(allback::JobOptions::new().owner(owner));
+    let program = allback_prover::Program::new(start).put(&of("acme")).unwrap();
+    let task = program.first_task("go", b"0".into(), Vec::new());
+    let runs = ["acme", "zenith", "acme", "zenith"]
+        .map(|it| of(it).run::<()>(&task).unwrap().status.counters["runs"]);
+    assert_eq!(runs, [2, 2, 4, 2]);
+}
+
+#[test]
+fn owners_are_kept_apart_at_a_bank_that_is_not_their_jobs_home_and_so_is_a_job_without_one() {
+    let turn = Turn::take();
+    let script = "echo allback 2 go; runs=0; while read -r _ id _; do runs=$((runs + 1))\n\
+                  echo $id max runs $runs; echo $id done; done";
+    let start = allback_prover::Start::Command(["sh", "-c", script].map(String::from).into());
+    let up = Up::new(&turn, "--allow-programs --workers 1 --banks 3 --slots 1");
+    let client = up.client();
+    let of = |owner| client.with_job_options(allback::JobOptions::new().owner(owner));
+    let clients = [of("acme"), of("zenith"), of("")];
+    for (putter, client) in clients.iter().enumerate() {
+        let program = allback_prover::Program::new(start.clone()).put(client).unwrap();
+        let task = program.first_task("go", b"0".into(), Vec::new());
+        for round in 1..=10 {
+            let runs =
+                clients.each_ref().map(|it| it.run::<()>(&task).unwrap().status.counters["runs"]);
+            assert_eq!(runs, [0, 1, 2].map(|it| if it == putter { round } else { 1 }));
+        }
+    }
+}
+
 /// As when Slurm ends an allocation, and signals all of its processes.
 #[test]
 fn a_run_whose_child_is_stopped_with_its_worker_is_not_charged() {

@@ -150,7 +150,7 @@ impl Task for Reader {
 }
 
 /// Does what the kernel would allow after 45 s: takes this process's lease away, and cuts the file.
-fn cut_short(path: &Path, len: u64) -> std::io::Result<()> {
+pub fn cut_short(path: &Path, len: u64) -> std::io::Result<()> {
     let descriptor = path.file_name().unwrap().to_str().unwrap().parse().unwrap();
     // SAFETY: the call touches no memory.
     unsafe { libc::fcntl(descriptor, libc::F_SETLEASE, libc::F_UNLCK) };
@@ -341,7 +341,7 @@ impl OutOfReach {
     }
 }
 
-fn open_gate(turn: &Turn, name: &str) -> Gate {
+pub fn open_gate(turn: &Turn, name: &str) -> Gate {
     let gate = Gate::new(turn, name);
     gate.open();
     gate

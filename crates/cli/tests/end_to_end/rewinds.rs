@@ -138,6 +138,25 @@ fn a_job_is_not_done_with_a_result_whose_table_is_lost() {
 }
 
 #[test]
+fn a_result_that_no_backup_could_have_spares_no_table_its_confirmation() {
+    let turn = Turn::take();
+    let up = banks_alone(&turn, 1);
+    let (client, spot) = (up.client(), machines(&turn, &up, "spot"));
+    let gate = Gate::new(&turn, "gate");
+    let wait = Do::Spawn(Do::Wait(gate.clone()).into());
+    let task = Do::All(vec![Do::PutObject, Do::Put { len: 3000 }, wait]);
+    let backups = Backups::new(turn.path("place"), HOUR).rewind_after(Duration::ZERO);
+    let job = client.with_backups(backups).submit("job", &task).unwrap();
+    eventually("the first task has counted", || job.status().unwrap().tally.finished == 1);
+    drop(spot);
+    gate.open();
+    let _new = machines(&turn, &up, "new");
+    assert_eq!(done(&job).rewinds, 1);
+    let table: allback::TableRef = job.results().nth(1).unwrap().unwrap();
+    assert_eq!(*client.map(&table).unwrap(), pattern(3000));
+}
+
+#[test]
 fn a_copy_on_a_worker_that_is_dead_but_not_yet_fenced_confirms_no_job() {
     let turn = Turn::take();
     let up = banks_alone(&turn, 1);

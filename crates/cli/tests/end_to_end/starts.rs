@@ -81,18 +81,18 @@ fn nodes_start_on_whatever_a_kill_and_a_torn_write_have_left() {
     eventually("the load goes on", || logged() > so_far);
 }
 
-struct Node {
-    _process: Process,
+pub struct Node {
+    pub process: Process,
     log: PathBuf,
 }
 
 impl Node {
-    fn start(args: &str, log: PathBuf) -> Node {
+    pub fn start(args: &str, log: PathBuf) -> Node {
         let mut command = allback(&format!("{args} --log info"));
-        Node { _process: Process::start(command.stderr(File::create(&log).unwrap())), log }
+        Node { process: Process::start(command.stderr(File::create(&log).unwrap())), log }
     }
 
-    fn log(&self) -> String {
+    pub fn log(&self) -> String {
         fs::read_to_string(&self.log).unwrap()
     }
 }

@@ -45,6 +45,7 @@ fn worker_program() {
             .task::<crate::containers::Runt>()
             .task::<crate::seats::Orchard>()
             .task::<crate::homes::At>()
+            .task::<crate::rechecks::Claim>()
             .task::<crate::suspending::Quest>()
             .task::<Goal>()
             .task::<Share>()
@@ -74,11 +75,15 @@ fn worker_program() {
             .task::<crate::memory::Eat>()
             .task::<crate::slots::Wide>()
             .task::<crate::downloads::Proof>()
+            .task::<crate::evidence::Audit>()
             .task::<crate::pools::Visit>()
+            .task::<crate::batches::Row>()
+            .task::<crate::batches::Lookup>()
             .task::<crate::pools::Reflush>()
             .task::<Chore>()
             .task::<crate::sticky::Warm>()
             .task::<Talk>()
+            .task::<crate::slow_jobs::Slow>()
             .task::<crate::saving::Putter>()
             .task::<Reader>(),
     );
@@ -148,6 +153,8 @@ pub enum Do {
     Panic,
     /// Ends its worker's process, unless the file exists.
     CrashUnless(PathBuf),
+    /// Emits an object that has a clean-up.
+    PutObject,
 }
 
 /// Holds tasks until a test opens it, and tells the test who has arrived.
@@ -204,6 +211,10 @@ impl Task for Do {
             Do::Put { len } => {
                 let table = cx.put(pattern(len))?;
                 cx.emit(&table)?;
+            }
+            Do::PutObject => {
+                let object = cx.put_object("somewhere", &Do::All(Vec::new()))?;
+                cx.emit(&object)?;
             }
             Do::PutAndPass { len, creator, reader } => {
                 let table = cx.put(pattern(len))?;

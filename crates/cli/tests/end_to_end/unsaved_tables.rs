@@ -126,6 +126,15 @@ fn expect_saved(up: &Up, job: &allback::Job) {
     assert_eq!((results, total(&client, |bank| bank.tables_live)), (1, 2));
 }
 
+/// Until it has these, one of three workers cannot leave both tables of [`Small`] unsaved, so its put waits for the disks.
+fn await_ids_and_news(up: &Up, client: &allback::Client) {
+    // Each worker asks for ids in one commit and confirms them in another.
+    eventually("the worker has its ids", || total(client, |bank| bank.totals.commits) >= 6);
+    // The answers may still be on their way, as may the first news of the fleet. A free comes after those.
+    drop(client.put(pattern(1)).unwrap());
+    up.expect_no_tables(client);
+}
+
 #[test]
 fn a_task_puts_and_reads_while_its_bank_and_the_other_disks_stand_still() {
     let turn = Turn::take();
@@ -133,11 +142,7 @@ fn a_task_puts_and_reads_while_its_bank_and_the_other_disks_stand_still() {
     let (client, before, after) = (up.client(), Gate::new(&turn, "a"), Gate::new(&turn, "b"));
     let job = client.submit("job", &Small(before.clone(), after.clone())).unwrap();
     let runner = before.first_arrival();
-    // Each worker asks for ids in one commit and confirms them in another.
-    eventually("the worker has its ids", || total(&client, |bank| bank.totals.commits) >= 6);
-    // The answers may still be on their way, as may the first news of the fleet. A free comes after those.
-    drop(client.put(pattern(1)).unwrap());
-    up.expect_no_tables(&client);
+    await_ids_and_news(&up, &client);
     let mut others = [up.pids("bank"), up.pids("worker")].concat();
     others.retain(|&pid| pid != runner);
 
@@ -159,6 +164,7 @@ fn a_table_that_cannot_be_saved_counts_for_nothing_and_stops_no_other_job() {
     let (client, before, after) = (up.client(), Gate::new(&turn, "a"), Gate::new(&turn, "b"));
     let job = client.submit("job", &Small(before.clone(), after.clone())).unwrap();
     let (runner, mut others) = (before.first_arrival(), up.pids("worker"));
+    await_ids_and_news(&up, &client);
     others.retain(|&pid| pid != runner);
     others.iter().for_each(|&pid| signal(pid, libc::SIGSTOP));
     before.open();

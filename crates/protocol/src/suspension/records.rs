@@ -10,9 +10,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::bound::PROGRAM;
+use crate::evidence::ByHost;
 use crate::goal::GoalKey;
+use crate::host::Shunned;
 use crate::mark::Mark;
 use crate::origins::Names;
+use crate::recheck::{Findings, Witness};
 use crate::scope::{Closing, Continuation, Piece, Role};
 use crate::settings::JobSettings;
 use crate::size::Needs;
@@ -79,6 +82,15 @@ pub struct Job {
     /// Its [era](crate::status::Protection::era), if it was protected.
     #[serde(default)]
     pub era: Option<u64>,
+    /// Where its tasks have run.
+    #[serde(default)]
+    pub by_host: ByHost,
+    /// Whether it is known never to have been given another program.
+    #[serde(default)]
+    pub has_first_program: bool,
+    /// What has come of rechecking it.
+    #[serde(default)]
+    pub findings: Option<Box<Findings>>,
 }
 
 /// Enough to tell a repeated submission from a different one. It never runs, and keeps no table.
@@ -146,6 +158,12 @@ pub struct History {
     /// Its key, if it is sticky.
     #[serde(default)]
     pub sticky: Option<StickyKey>,
+    /// The hosts on which it must not run, in any cluster.
+    #[serde(default)]
+    pub shunned: Shunned,
+    /// Its runs that no other host has confirmed yet. They may be the only sample of a host whose other runs have counted.
+    #[serde(default)]
+    pub witnesses: Vec<Witness>,
 }
 
 /// A scope that has not closed. It may have no member left, and then closes as soon as the job goes on.

@@ -7,7 +7,7 @@ use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
 use allback::{
-    Context, DynamicTask, Mapped, PendingTable, Place, Prioritized, TableBytes, TableRef,
+    Context, DynamicTask, Mapped, PendingTable, Place, Prioritized, TableBytes, TableId, TableRef,
     TableWriter,
 };
 use serde::Serialize;
@@ -15,10 +15,12 @@ use serde_bytes::ByteBuf;
 
 use super::ring::End;
 use super::wire::{
-    Call, Child, Closing, Exception, FOREIGN, Fault, Given, Method, Notice, Number, Output,
+    AWAY, Call, Child, Closing, Exception, FOREIGN, Fault, Given, Method, Notice, Number, Output,
     Request, Source, Table, Task, complete,
 };
+use crate::batch::Member;
 use crate::grace::Grace;
+use crate::keepsakes::Keepsake;
 use crate::mending::Lineage;
 use crate::process::{IsCancelled, Process, breach};
 use crate::{Error, mending, program};
@@ -27,11 +29,14 @@ use crate::{Error, mending, program};
 const POLL: Duration = Duration::from_millis(25);
 /// A cancelled task has as long to notice that as its process took to start, within these bounds, whatever its [`Grace`].
 const NOTICE: Range<Duration> = Duration::from_millis(100)..Duration::from_secs(1);
+/// A cancelled task may be what keeps its batch from ending. The others wait for twice the longest batch so far, within these bounds.
+const STRAGGLING: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(20);
 
 pub(crate) struct Link {
     end: End,
     /// How long a task that is cancelled has to return, which spares its process.
     notice: Duration,
+    longest_batch: Duration,
     held: Held,
 }
 
@@ -39,8 +44,11 @@ pub(crate) struct Link {
 #[derive(Default)]
 struct Held {
     next: Number,
+    /// The first that [`Link::new_keepsakes`] has yet to look at.
+    unseen: Number,
     tables: HashMap<Number, TableRef>,
-    views: HashMap<Number, Mapped>,
+    /// Each with the account of its table.
+    views: HashMap<Number, (Mapped, TableId)>,
     writers: HashMap<Number, TableWriter>,
     pending: HashMap<Number, PendingTable>,
 }
@@ -55,7 +63,12 @@ impl Link {
         let end =
             End::create().and_then(|(end, file)| process.send_files(&[file.as_fd()]).map(|()| end));
         let end = end.map_err(|cause| Error::Unfit(cause.to_string()))?;
-        let mut link = Link { end, notice: Duration::ZERO, held: Held::default() };
+        let mut link = Link {
+            end,
+            notice: Duration::ZERO,
+            longest_batch: Duration::ZERO,
+            held: Held::default(),
+        };
         loop {
             match link.hear(process, is_cancelled)? {
                 None => {}
@@ -68,52 +81,71 @@ impl Link {
         }
     }
 
-    /// Runs one task. `program` ends in the table that it came in, if any.
+    /// Runs one task, or a batch.
     pub fn run(
         &mut self,
         process: &mut Process,
-        task: &DynamicTask,
-        program: Option<&Lineage>,
+        members: &mut [Member],
+        is_batch: bool,
         grace: &mut Grace,
-        cx: &mut Context,
     ) -> Result<(), Error> {
-        let tables = self.held.lend_all(task.tables.iter().cloned());
-        let (name, arguments) = (task.name.clone(), task.arguments.clone().into());
-        let (depth, slots) = (cx.depth(), cx.slots());
-        self.notify(&Notice::Task(Task { name, arguments, tables, depth, slots }));
+        let mut given = |Member { task, cx, .. }: &Member| {
+            let tables = self.held.lend_all(task.tables.iter().cloned());
+            let (name, arguments) = (task.name.clone(), task.arguments.clone().into());
+            Task { name, arguments, tables, depth: cx.depth(), slots: cx.slots() }
+        };
+        let notice = match is_batch {
+            true => Notice::Batch(members.iter().map(given).collect()),
+            false => Notice::Task(given(&members[0])),
+        };
+        self.notify(&notice);
         process.has_spoken = false;
-        let result = self.obey(process, program, grace, cx);
+        let began = is_batch.then(Instant::now);
+        let result = self.obey(process, members, grace);
+        self.longest_batch =
+            began.map_or(Duration::ZERO, |it| it.elapsed()).max(self.longest_batch);
         // A process that has taken its task has begun on it, so a crash is that task's.
         process.has_spoken |= result.is_err() && self.end.is_all_taken();
         result
     }
 
-    /// Lets go of what the process has dropped since its last task, and says whether it still has anything.
-    pub fn tidy(&mut self) -> bool {
+    /// Lets go of what the process has dropped since its last task, and gives what it still has.
+    pub fn tidy(&mut self) -> Vec<Keepsake> {
         _ = self.next_request();
-        let Held { tables, views, writers, pending, .. } = &self.held;
-        tables.len() + views.len() + writers.len() + pending.len() > 0
+        let held @ Held { tables, views, writers, pending, .. } = &self.held;
+        let numbers = tables.keys().chain(views.keys()).chain(writers.keys()).chain(pending.keys());
+        numbers.filter_map(|&it| held.keepsake(it)).collect()
+    }
+
+    /// What it still has of all that it has got since the last call.
+    pub fn new_keepsakes(&mut self) -> Vec<Keepsake> {
+        let first = std::mem::replace(&mut self.held.unseen, self.held.next);
+        (first..self.held.next).filter_map(|it| self.held.keepsake(it)).collect()
     }
 
     fn obey(
         &mut self,
         process: &mut Process,
-        program: Option<&Lineage>,
+        members: &mut [Member],
         grace: &mut Grace,
-        cx: &mut Context,
     ) -> Result<(), Error> {
-        let (mut looked_at, mut is_cancelled) = (Instant::now(), false);
-        let (mut is_draining, mut must_stay) = (false, false);
+        let (mut looked_at, mut cancelled) = (Instant::now(), Vec::<(usize, Instant)>::new());
+        let (mut speaker, mut wanted) = (0, None);
+        let (mut draining, mut must_stay) = (Vec::new(), false);
         loop {
             let request = self.hear(process, &|| false)?;
             let first_new = self.held.next;
-            let mut calls = Calls { held: &mut self.held, program };
+            let Member { program, cx, error, .. } = members.get_mut(speaker).ok_or_else(garbled)?;
+            let mut calls = Calls { held: &mut self.held, program: *program };
             process.has_spoken |= request.is_some();
             if request.as_ref().is_some_and(may_outlast_a_failure) {
                 process.ensure_unmisled()?;
             }
             match request {
                 None => {}
+                Some(Request::Member(at)) => speaker = at as usize,
+                Some(Request::Tell(Method::Batch(batch))) => wanted = Some(batch),
+                Some(Request::Tell(Method::Fail(text))) => *error = Some(Error::Reported(text)),
                 Some(Request::Tell(Method::Stay)) => must_stay = true,
                 Some(Request::Tell(Method::Keeping)) => grace.note_keeping(),
                 Some(Request::Tell(method)) => _ = calls.make(method, cx)?,
@@ -122,7 +154,9 @@ impl Link {
                         calls.make(method, cx).unwrap_or_else(|it| encode(Err::<(), _>(it)));
                     self.notify(&Notice::Answer(answer, first_new..self.held.next));
                 }
-                Some(Request::Done(None)) => return Ok(()),
+                Some(Request::Done(None)) => {
+                    return wanted.map_or(Ok(()), |it| Err(Error::Batched(it)));
+                }
                 Some(Request::Done(Some(traceback))) => {
                     // So that in the job's log the error comes after what led to it.
                     process.stderr.catch_up();
@@ -131,16 +165,32 @@ impl Link {
                 }
                 Some(_) => return Err(garbled()),
             }
-            if is_cancelled && grace.is_over(cx) && looked_at.elapsed() >= self.notice {
-                return Err(allback::Error::Cancelled.into());
+            if let Some(&(first, since)) = cancelled.first() {
+                let is_over = match cancelled.last().filter(|_| cancelled.len() == members.len()) {
+                    Some((_, last)) => {
+                        grace.is_over(members[first].cx) && last.elapsed() >= self.notice
+                    }
+                    None => {
+                        since.elapsed()
+                            >= (2 * self.longest_batch).clamp(STRAGGLING.start, STRAGGLING.end)
+                    }
+                };
+                if is_over {
+                    return Err(allback::Error::Cancelled.into());
+                }
             }
-            if !is_cancelled && looked_at.elapsed() >= POLL {
-                (looked_at, is_cancelled) = (Instant::now(), cx.is_cancelled());
-                if is_cancelled {
-                    self.notify(&Notice::Cancelled);
-                } else if !is_draining && cx.is_draining() {
-                    is_draining = true;
-                    self.notify(&Notice::Draining);
+            if cancelled.len() < members.len() && looked_at.elapsed() >= POLL {
+                looked_at = Instant::now();
+                for (at, Member { cx, .. }) in members.iter().enumerate() {
+                    if cancelled.iter().any(|it| it.0 == at) {
+                        cx.linger(false);
+                    } else if cx.is_cancelled() {
+                        cancelled.push((at, looked_at));
+                        self.notify(&Notice::Cancelled(at as u32));
+                    } else if !draining.contains(&at) && cx.is_draining() {
+                        draining.push(at);
+                        self.notify(&Notice::Draining(at as u32));
+                    }
                 }
             }
         }
@@ -197,6 +247,14 @@ impl Held {
         tables.into_iter().map(|table| self.lend(table)).collect()
     }
 
+    fn keepsake(&self, number: Number) -> Option<Keepsake> {
+        if self.writers.contains_key(&number) || self.pending.contains_key(&number) {
+            return Some(Keepsake::Draft(number));
+        }
+        let viewed = || self.views.get(&number).map(|it| it.1);
+        self.tables.get(&number).map(TableRef::account).or_else(viewed).map(Keepsake::Table)
+    }
+
     fn release(&mut self, number: Number) {
         self.tables.remove(&number);
         self.views.remove(&number);
@@ -235,11 +293,17 @@ impl Calls<'_> {
         let held = &mut *self.held;
         match method {
             Method::Spawn(child) => self.spawn(child, cx)?,
-            Method::Limit(time, call) => cx.limit_at(time, place(&call), &self.task(call)?)?,
-            Method::OnFailure(call) => cx.on_failure_at(place(&call), &self.task(call)?)?,
+            Method::Limit(time, mut call) => {
+                cx.limit_at(time, take_place(&mut call), &self.task(call)?)?
+            }
+            Method::OnFailure(mut call) => {
+                cx.on_failure_at(take_place(&mut call), &self.task(call)?)?
+            }
             Method::Checkpoint(rest) => cx.checkpoint(&self.task(rest)?)?,
             Method::Excuse => cx.excuse(),
-            Method::Stay | Method::Keeping => {}
+            // A run that this cancels has its grace like any other, which spares the process.
+            Method::SkipRecheck => _ = cx.skip_recheck(),
+            Method::Stay | Method::Keeping | Method::Batch(_) | Method::Fail(_) => {}
             Method::CancelScope => cx.cancel_scope()?,
             Method::Flush(name) => cx.flush(name)?,
             Method::Emit(body, tables) => cx.emit(&Output(body, held.tables(&tables)?))?,
@@ -291,10 +355,11 @@ impl Calls<'_> {
                 return answer(serde_bytes::Bytes::new(&cx.read(held.table(table)?, range)?));
             }
             Method::Map { table, has_copy } => {
-                let view = cx.map(held.table(table)?)?;
+                let table = held.table(table)?;
+                let (view, account) = (cx.map(table)?, table.account());
                 let copy = || Source::Bytes(view.to_vec().into());
                 let source = (!has_copy).then(|| view.path().map_or_else(copy, Source::File));
-                return answer((add(&mut held.next, &mut held.views, view), source));
+                return answer((add(&mut held.next, &mut held.views, (view, account)), source));
             }
         }
         answer(())
@@ -305,7 +370,7 @@ impl Calls<'_> {
             self.program.iter().for_each(|it| it.respell(key));
         }
         match child {
-            Child::Plain(call) => Ok(cx.spawn_at(place(&call), &self.task(call)?)?),
+            Child::Plain(mut call) => Ok(cx.spawn_at(take_place(&mut call), &self.task(call)?)?),
             Child::Once(tag, call) => Ok(cx.spawn_once(tag, &self.task(call)?)?),
             Child::Wait(role, key, call) => Ok(cx.wait_as(role, key, &self.task(call)?)?),
             Child::Scope(then, members) => cx.scope(&self.task(then)?, |cx| {
@@ -323,7 +388,7 @@ impl Calls<'_> {
                 program::task(mending::shaped(&name, &shape), arguments, tables, &it.tables)
             }
         };
-        Ok(complete(task, options))
+        Ok(complete(task, options)?)
     }
 }
 
@@ -332,7 +397,9 @@ fn may_outlast_a_failure(request: &Request) -> bool {
     use Method::{Add, Emit, Keeping, Max, Spawn};
     !matches!(
         request,
-        Request::Tell(Spawn(_) | Emit(..) | Add(..) | Max(..) | Keeping) | Request::Done(Some(_))
+        Request::Tell(Spawn(_) | Emit(..) | Add(..) | Max(..) | Keeping)
+            | Request::Member(_)
+            | Request::Done(Some(_))
     )
 }
 
@@ -341,8 +408,12 @@ fn add<T>(next: &mut Number, to: &mut HashMap<Number, T>, it: T) -> Number {
     std::mem::replace(next, *next + 1)
 }
 
-fn place(call: &Call) -> Place {
-    let (_, key, ..) = call.options;
+fn take_place(call: &mut Call) -> Place {
+    let (_, key, _, _, tie) = &mut call.options;
+    if *tie == AWAY {
+        *tie = 0;
+        return Place::OtherHost;
+    }
     key.map_or(Place::Anywhere, Place::Key)
 }
 

@@ -8,6 +8,7 @@ use allback::{Context, WorkerOptions};
 use parking_lot::{Condvar, Mutex};
 
 use crate::Error;
+use crate::batch::Batches;
 use crate::grace::Habits;
 use crate::process::Process;
 
@@ -19,6 +20,7 @@ pub(crate) struct Starts {
     freed: Condvar,
     /// They tell whether to wait for an abandoned run, or to start another process.
     pub habits: Habits,
+    pub batches: Batches,
 }
 
 /// The right to start one process.
@@ -26,7 +28,8 @@ pub(crate) struct Turn<'a>(&'a Starts);
 
 impl Starts {
     pub fn at_once(most: u32) -> Starts {
-        Starts { free: Mutex::new(most), freed: Condvar::new(), habits: Habits::default() }
+        let (habits, batches) = Default::default();
+        Starts { free: Mutex::new(most), freed: Condvar::new(), habits, batches }
     }
 
     /// How many Pythons may start at once on a worker with these options.
@@ -39,9 +42,9 @@ impl Starts {
     /// Waits for whichever comes first: an idle process, or a turn to start one.
     pub fn idle_or_turn(
         &self,
-        take_idle: impl Fn() -> Option<Process>,
+        take_idle: impl Fn() -> Option<Box<Process>>,
         cx: &Context,
-    ) -> Result<(Option<Process>, Option<Turn<'_>>), Error> {
+    ) -> Result<(Option<Box<Process>>, Option<Turn<'_>>), Error> {
         loop {
             if let Some(process) = take_idle() {
                 return Ok((Some(process), None));

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use allback::{DynamicTask, Error, Prioritized, Refusal, Role, Score, StoreError, TableId};
+use allback::{Batch, DynamicTask, Error, Prioritized, Refusal, Role, Score, StoreError, TableId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -15,7 +15,7 @@ pub use crate::output::{Body, Output};
 /// The process's first and only line. The worker answers with the file of their [rings](super::ring).
 ///
 /// Raise the number with any change here or there: the command and the package may be installed apart.
-pub const GREETING: &str = "allback python 6";
+pub const GREETING: &str = "allback python 8";
 
 /// Names a table, a view, a writer or a pending table that the worker holds for the process. None is used twice.
 pub type Number = u64;
@@ -28,6 +28,8 @@ pub enum Request {
     /// This and the next may come at any time, also between tasks.
     Release(Number),
     Write(Number, ByteBuf),
+    /// The calls that follow are those of the task at this place in the batch, and no longer of the first.
+    Member(u32),
     /// It is not answered. If it fails, so does the run.
     Tell(Method),
     Ask(Method),
@@ -43,10 +45,15 @@ pub enum Method {
     OnFailure(Call),
     Checkpoint(Call),
     Excuse,
+    SkipRecheck,
     /// Its process is to stay if this run fails, since a new one would load other code.
     Stay,
     /// It has asked for `cx.kept`, which is empty.
     Keeping,
+    /// It will not run its task, which wants such a batch.
+    Batch(Batch),
+    /// This task of a batch has failed, and the others have not.
+    Fail(String),
     CancelScope,
     Flush(u64),
     Emit(Body, Vec<Number>),
@@ -92,10 +99,11 @@ pub enum Method {
 #[derive(Serialize, Deserialize)]
 pub enum Notice {
     Task(Task),
-    /// Nothing that the running task does can count. It is killed unless it returns soon.
-    Cancelled,
-    /// The running task should take a checkpoint.
-    Draining,
+    Batch(Vec<Task>),
+    /// Nothing that the task at this place in the batch, or the only one, does can count. It is killed unless it returns soon.
+    Cancelled(u32),
+    /// That task should take a checkpoint.
+    Draining(u32),
     /// To the oldest question: an encoded `Result<_, Fault>`, and the numbers that are new in it.
     Answer(ByteBuf, Range<Number>),
 }
@@ -127,20 +135,28 @@ pub struct Call {
     pub options: Options,
 }
 
-/// A task's priority, key, slots and pool, and whether it is sticky.
-pub type Options = (f64, Option<u64>, u32, Option<String>, bool);
+/// A task's priority, key, slots and pool, and whether it is [`STICKY`], [`AWAY`] or neither.
+pub type Options = (f64, Option<u64>, u32, Option<String>, u8);
+
+/// Said of a task that waits for the worker of its key.
+pub const STICKY: u8 = 1;
+/// Said of one that must run on another host.
+pub const AWAY: u8 = 2;
 
 /// Comes before the shape of a task that Python knows only by name. That is no part of a shipped program.
 pub const FOREIGN: &str = "\0foreign ";
 
-/// A task from Python, as it is spawned or submitted.
-pub fn complete(mut task: DynamicTask, options: Options) -> Prioritized {
+/// A task from Python, as it is spawned or submitted. A call that can send it [`AWAY`] takes that out of its options first.
+pub fn complete(mut task: DynamicTask, options: Options) -> Result<Prioritized, Error> {
     if let Some(shape) = task.shape.strip_prefix(FOREIGN) {
         task.shape = shape.into();
     }
-    let (priority, key, slots, pool, is_sticky) = options;
+    let (priority, key, slots, pool, tie) = options;
+    if tie == AWAY {
+        return Err(Error::NotAway);
+    }
     let task = task.with_priority(priority).with_slots(slots).with_pool(pool);
-    task.with_sticky_key(key.filter(|_| is_sticky))
+    Ok(task.with_sticky_key(key.filter(|_| tie == STICKY)))
 }
 
 #[derive(Serialize, Deserialize)]
@@ -220,6 +236,7 @@ impl From<Error> for Fault {
             | Error::BadName(_)
             | Error::BadPool(_)
             | Error::StickyGoal
+            | Error::NotAway
             | Error::NotANumber
             | Error::OverLimit(_)
             | Error::Table(OverBudget { .. } | OutOfRange { .. } | TooLarge(_)) => {

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use allback_bank::Server;
 use allback_consensus::Barrier;
+use allback_server::Server;
 use tokio::sync::oneshot;
 
 use super::{Order, Report, Stage};

@@ -207,7 +207,13 @@ impl Standings {
     }
 
     /// Judges anew, if that is due, and says so. `takers` are the workers that would now take a sort of task.
-    pub fn review(&mut self, takers: impl Fn(Sort) -> Vec<Site>, now_ms: u64) -> bool {
+    /// Some of those tasks may be `stuck`: they shun the hosts of all the takers that are trusted.
+    pub fn review(
+        &mut self,
+        takers: impl Fn(Sort) -> Vec<Site>,
+        stuck: impl Fn(Sort) -> bool,
+        now_ms: u64,
+    ) -> bool {
         if now_ms < self.review_at.unwrap_or(self.reviewed_ms + DOUBT_LAPSES_MS) {
             return false;
         }
@@ -215,7 +221,7 @@ impl Standings {
         self.by_sort.retain(|&sort, field| {
             field.records.retain(|_, record| now_ms < record.heard_ms + STANDING_KEPT_MS);
             if field.is_unsettled {
-                let next = field.review(&takers(sort), now_ms);
+                let next = field.review(&takers(sort), stuck(sort), now_ms);
                 field.is_unsettled = next.is_some();
                 self.review_at = self.review_at.into_iter().chain(next).min();
             }
@@ -298,7 +304,7 @@ impl Standings {
 
 impl Field {
     /// Says when to look again, if any worker is doubted.
-    fn review(&mut self, takers: &[Site], now_ms: u64) -> Option<u64> {
+    fn review(&mut self, takers: &[Site], are_stuck: bool, now_ms: u64) -> Option<u64> {
         // The lower of two middle ones, so that one of two workers can stand out, and a lone one cannot.
         let median = |of: fn(&Record) -> u64| {
             let values = takers.iter().map(|site| self.records.get(site).map_or(0, of));
@@ -314,7 +320,8 @@ impl Field {
 
         // With nobody else to run them, tasks must not wait so long that the cluster seems to hang.
         let is_trusted = |site| self.records.get(site).is_none_or(|it| it.doubt.is_none());
-        let longest = if takers.iter().any(is_trusted) { SPELLS_MS.1 } else { PAUSES_MS.1 };
+        let longest =
+            if !are_stuck && takers.iter().any(is_trusted) { SPELLS_MS.1 } else { PAUSES_MS.1 };
         let doubted = self.records.values_mut().filter(|record| record.doubt.is_some());
         let next = doubted.map(|record| {
             let first = record.found_slow.map_or(0, |it| SLOW_SPELL * it.usual_ms).max(SPELLS_MS.0);

@@ -42,7 +42,7 @@ fn percent_out(percent: impl Fn(usize, u64) -> u64) -> [u64; WORKERS] {
                 break;
             }
         }
-        standings.review(|_| sites.into(), now);
+        standings.review(|_| sites.into(), |_| false, now);
         (0..WORKERS).for_each(|n| out[n] += u64::from(is_out[n] && now >= 60_000));
     }
     out.map(|turns| turns.div_ceil(60))
@@ -81,7 +81,7 @@ fn first_slow(rounds: u64, ms: impl Fn(usize, u64, f64) -> f64) -> Option<(u64, 
         let time = Duration::from_secs_f64(ms(n, round, draw) / 1000.0);
         let now = 10 * (round * WORKERS as u64 + n as u64);
         standings.note_successes(sites[n], Successes::new(JOB, KIND, 1, time), 4, now);
-        standings.review(|_| sites.into(), now);
+        standings.review(|_| sites.into(), |_| false, now);
         standings.flaws(sites[n]).next().is_some()
     })
 }
@@ -119,7 +119,7 @@ fn recovery_ms(seed: u64, ms: impl Fn(u64, u64) -> Option<u64>) -> (u64, u64) {
             let time = Duration::from_millis(if n == 0 && now < WELL_AT { 30 * ms } else { ms });
             standings.note_successes(site, Successes::new(JOB, KIND, 1, time), 4, now);
         }
-        standings.review(|_| sites.into(), now);
+        standings.review(|_| sites.into(), |_| false, now);
         out_at = if is_out { now } else { out_at };
         named_at = standings.flaws(sites[0]).next().map_or(named_at, |_| now);
     }
@@ -158,7 +158,7 @@ fn stays_named_for_late_runs(job: JobId) -> bool {
     }
     standings.note_successes(sites[1], run(job, 10), 4, 0);
     for now in (100..120_000).step_by(100) {
-        standings.review(|_| sites.into(), now);
+        standings.review(|_| sites.into(), |_| false, now);
         assert!(now > 1000 || standings.flaws(sites[0]).next().is_some());
         if standings.rations(sites[0]) == [(sort, Ration::Trial)] {
             (0..2).for_each(|_| standings.note_late(sites[0], sort, job, now));

@@ -1,6 +1,7 @@
 //! Times a put and a first map of a large table, in turns with [plain threads](plain) that move the same bytes.
 //!
-//! `cargo bench --bench floors -- [MEGABYTES] [ROUNDS]`. All nodes are in this process, on loopback, with TLS.
+//! `cargo bench -p allback-store --bench floors -- [MEGABYTES] [ROUNDS]`. All nodes are in this process, on
+//! loopback, with TLS.
 
 #[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../../tests/tables/cluster.rs"]

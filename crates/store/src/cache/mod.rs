@@ -141,6 +141,8 @@ struct Seen {
     shares: [u64; 2],
     /// All that the machine has cached in memory, but for this node's small copies.
     other_bytes: u64,
+    /// What the other members are putting.
+    others_putting_bytes: u64,
     peak_bytes: u64,
 }
 
@@ -683,10 +685,12 @@ impl Cache {
         Counted::new(&self.spooled_bytes, bytes)
     }
 
+    /// The window is half of the budget. A member may always use its part, and beyond that what the others leave.
     pub fn has_room_for_unsaved(&self, len: u64) -> bool {
-        let (half, members) = (self.budget.memory / 2, self.own.lock().seen.members.max(1));
+        let Seen { members, others_putting_bytes, .. } = self.own.lock().seen;
+        let (half, members) = (self.budget.memory / 2, members.max(1));
         let unsaved = self.putting_bytes.load(Relaxed) + self.spooled_bytes.load(Relaxed);
-        len <= half && unsaved <= half / members
+        len <= half && unsaved <= half / members || others_putting_bytes + unsaved + len <= half
     }
 
     /// Refuses to map `len` bytes beside those `in_hand`, if that could never be done here.
@@ -897,19 +901,16 @@ impl Cache {
     fn take_note(&self, machine: &Machine) {
         let (badge, small_bytes) = (self.index().badge(), self.small_bytes.load(Relaxed));
         self.is_making_room.store(machine.is_making_room(uptime()), Relaxed);
+        let others = machine.members.iter().filter(|it| it.badge != badge);
         let seen = &mut self.own.lock().seen;
         *seen = Seen {
             at: uptime(),
             members: machine.members.len() as u64,
-            neighbours: machine
-                .members
-                .iter()
-                .filter(|it| it.badge != badge)
-                .filter_map(|it| it.worker)
-                .collect(),
+            neighbours: others.clone().filter_map(|it| it.worker).collect(),
             shares: [Tier::Memory, Tier::Disk].map(|tier| machine.share(badge, tier)),
             other_bytes: machine.used(Tier::Memory)
                 + machine.small_bytes().saturating_sub(small_bytes),
+            others_putting_bytes: others.map(|it| it.putting_bytes).sum(),
             peak_bytes: seen.peak_bytes,
         };
         seen.raise_peak(small_bytes);

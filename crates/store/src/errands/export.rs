@@ -1,5 +1,6 @@
 //! The client's plan for writing tables to a place.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +25,12 @@ struct Original {
     table: TableId,
     digest: Digest,
     disks: Vec<Disk>,
+}
+
+/// What its home says of a table.
+struct Sort {
+    is_container: bool,
+    has_cleanup: bool,
 }
 
 /// What is to go into one object, and who is to write it, the first choice first.
@@ -52,31 +59,39 @@ impl Store {
 
     /// Looks that these tables, and all that they contain, have live copies. Some share must keep them meanwhile.
     pub async fn find_copies(&self, tables: &[TableId]) -> Result<(), MoveError> {
-        let (_, ids) = self.unfold(tables).await?;
+        let shape = self.unfold(tables, self.sorts(tables).await?).await?;
+        let ids = Vec::from_iter(shape.tables.iter().map(|&(table, ..)| table));
         let show = |table| self.run(move |node| async move { copies::show(&node, table).await });
         stream::iter(ids).map(show).buffer_unordered(AT_ONCE).try_collect().await
     }
 
+    /// Whether a worker says within `patience` that it has this table. Some share must keep that meanwhile.
+    pub async fn has_live_copy(&self, table: TableId, patience: Duration) -> bool {
+        let show = move |node: Arc<StoreState>| async move {
+            matches!(timeout(patience, copies::show(&node, table)).await, Ok(Ok(())))
+        };
+        self.run(show).await
+    }
+
     /// The tables with all that they contain.
-    async fn unfold(&self, outermost: &[TableId]) -> Result<(Shape, Vec<TableId>), MoveError> {
+    async fn unfold(&self, outermost: &[TableId], sorts: Vec<Sort>) -> Result<Shape, MoveError> {
         let mut shape = Shape::default();
-        for (&table, is_container) in outermost.iter().zip(self.vet(outermost.to_vec()).await?) {
+        for (&table, Sort { is_container, .. }) in outermost.iter().zip(sorts) {
             shape.position(table, Extent { nesting: is_container.into(), ..Extent::default() });
         }
-        let vetted = shape.tables.len();
         self.explore(&mut shape, in_time).await?;
+        Ok(shape)
+    }
+
+    /// An index in which no content has its pieces yet, and an original for each content.
+    async fn survey(&self, outermost: &[TableId]) -> Result<(Index, Vec<Original>), MoveError> {
+        let shape = self.unfold(outermost, self.vet(outermost).await?).await?;
         let ids = Vec::from_iter(shape.tables.iter().map(|&(table, ..)| table));
         let references: usize = shape.tables.iter().map(|(.., inner)| inner.len()).sum();
         if ids.len() > MAX_KEPT_TABLES || ids.len() + references > MAX_CLIENTS_REFERENCES {
             return Err(MoveError::TooManyTables);
         }
-        self.vet(ids[vetted..].to_vec()).await?;
-        Ok((shape, ids))
-    }
-
-    /// An index in which no content has its pieces yet, and an original for each content.
-    async fn survey(&self, outermost: &[TableId]) -> Result<(Index, Vec<Original>), MoveError> {
-        let (shape, ids) = self.unfold(outermost).await?;
+        self.vet(&ids[BTreeSet::from_iter(outermost).len()..]).await?;
         let (mut index, mut originals, mut positions) =
             (Index::default(), Vec::new(), FxHashMap::default());
         let found = stream::iter(ids).map(|table| self.find(table)).buffered(AT_ONCE);
@@ -95,22 +110,24 @@ impl Store {
         Ok((index, originals))
     }
 
-    /// Whether each table contains others, unless one has a clean-up.
-    async fn vet(&self, tables: Vec<TableId>) -> Result<Vec<bool>, MoveError> {
+    /// Describes tables, unless one has a clean-up.
+    async fn vet(&self, tables: &[TableId]) -> Result<Vec<Sort>, MoveError> {
+        let sorts = self.sorts(tables).await?;
+        match tables.iter().zip(&sorts).find(|(_, sort)| sort.has_cleanup) {
+            Some((&table, _)) => Err(MoveError::HasCleanup(table)),
+            None => Ok(sorts),
+        }
+    }
+
+    async fn sorts(&self, tables: &[TableId]) -> Result<Vec<Sort>, MoveError> {
         let pick = |answer| match answer {
             Answer::Description { is_container, has_cleanup, .. } => {
-                Some((is_container, has_cleanup))
+                Some(Sort { is_container, has_cleanup })
             }
             _ => None,
         };
-        let ask =
-            async |table| match in_time(self.ask_home(table, ToCatalog::Describe(table), pick))
-                .await?
-            {
-                (_, true) => Err(MoveError::HasCleanup(table)),
-                (is_container, false) => Ok(is_container),
-            };
-        stream::iter(tables).map(ask).buffered(AT_ONCE).try_collect().await
+        let ask = |table| in_time(self.ask_home(table, ToCatalog::Describe(table), pick));
+        stream::iter(tables.to_vec()).map(ask).buffered(AT_ONCE).try_collect().await
     }
 
     async fn find(&self, table: TableId) -> Result<Original, MoveError> {

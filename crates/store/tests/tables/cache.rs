@@ -58,6 +58,22 @@ fn is_open((inode, len): (u64, usize)) -> bool {
 }
 
 #[tokio::test]
+async fn a_worker_may_leave_as_much_unsaved_as_its_neighbours_leave_room_for() {
+    let cluster = Cluster::new();
+    let nodes = machine(&cluster, 8, 100, 0).await;
+    let take_over = |n: usize| nodes[n].store.take_over_large(&vec![0; 20 * MB].into());
+    within(10, "all know of each other", || nodes.iter().all(|it| it.store.usage().sharers == 8))
+        .await;
+    let firsts = [take_over(0), take_over(0)];
+    assert!(firsts.iter().all(Option::is_some) && take_over(0).is_none());
+    // Each has its own part whatever the others do.
+    let _own = take_over(1).unwrap();
+    within(10, "the window is full", || take_over(1).is_none()).await;
+    drop(firsts);
+    within(10, "there is room again", || take_over(1).is_some()).await;
+}
+
+#[tokio::test]
 async fn a_machine_fetches_a_table_once_and_frees_it_without_the_worker_that_did() {
     for memory in [100, 0] {
         let cluster = Cluster::new();

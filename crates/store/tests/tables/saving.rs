@@ -246,3 +246,17 @@ async fn a_repair_tells_home_that_its_target_is_silent_and_yet_goes_on() {
     within(60, "home hears of the silence", || cluster.home.lock().unheard.contains(&disk)).await;
     within(60, "the copy arrives", || cluster.sound_copies(&table) == 4).await;
 }
+
+#[tokio::test]
+async fn a_put_that_hears_no_other_disk_stalls_before_any_copy_has_failed() {
+    let cluster = Cluster::new();
+    let nodes = cluster.workers(4).await;
+    for node in &nodes[1..] {
+        stall(&cluster, node, Duration::from_secs(3600)).await;
+    }
+    let table = Table::new(cluster.open(), 2 * MB);
+    let outcome = nodes[0].store.save(table.id, table.bytes.clone()).await;
+    let error = outcome.map(drop).unwrap_err();
+    assert!(matches!(error, StoreError::Stalled { .. }), "{error}");
+    assert!(error.to_string().contains("none of the disks"), "{error}");
+}

@@ -57,7 +57,8 @@ pub(super) fn save_ripe(tasks: &mut Tasks) -> Vec<Saved> {
         // The run's slots, memory and limit are all filed under `at`. So it is the old task that moves.
         let task = &mut tasks.held[at];
         let (call, was) = (std::mem::replace(&mut task.call, heir), task.id.take());
-        let old = Held { call, id: was, state: State::Ending, ..*task };
+        let old =
+            Held { call, id: was, state: State::Ending, recheck: task.recheck.clone(), ..*task };
         let old = tasks.held.insert(old);
         tasks.finishing().finish(old, &mut effects, Outlets::NONE);
         saved.push(Saved { at, was, ticket });

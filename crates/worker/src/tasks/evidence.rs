@@ -85,6 +85,9 @@ impl Witness<'_> {
     fn record_crash(&mut self, cause: &str, origin: Origin, since: Time) {
         let alone = self.tasks.room.alone().filter(|&at| self.tasks.room.needs(at).is_suspect);
         let (suspects, is_proven) = match (origin, alone) {
+            (Origin::Run(run), _) if self.tasks.batches.has_company(run.0) => {
+                (Suspects::AllThatRun, false)
+            }
             (Origin::Run(run), _) => (Suspects::One(run.0), alone == Some(run.0)),
             (Origin::NewThread, Some(alone)) => (Suspects::One(alone), true),
             (Origin::NewThread | Origin::OtherThread, _) => (Suspects::AllThatRun, false),

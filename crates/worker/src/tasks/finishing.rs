@@ -91,6 +91,10 @@ impl Finishing<'_> {
             self.tasks.windows.note_prolific(self.tasks.held[at].call.label.job);
         }
         let Held { call: Call { label, .. }, moved, .. } = self.tasks.held[at];
+        if label.family.is_rechecked() {
+            let speculation = self.speculation_after(at);
+            self.tasks.rechecks().note_finish(at, speculation, effects.tally.finished);
+        }
         let (speculation, is_logged) = self.end(at);
         // The members of a new scope go to the bank with its continuation: only a bank can open it.
         let mut members = 0_u32;
@@ -193,6 +197,11 @@ impl Finishing<'_> {
 
     /// Finishes a task that is over its limit, with the one to run instead as its only effect.
     pub fn time_out(&mut self, at: usize, now: Time) {
+        self.tasks.rechecks().note_time_out(at);
+        if let Some((blame, description)) = self.tasks.rechecks().objection(at) {
+            let task = self.tasks.stopping().part_from_run(at);
+            return self.tasks.holding().take_step(task, Step::Fail(blame, description), now);
+        }
         let (label, mut effects) = (self.tasks.held[at].call.label, Effects::default());
         effects.children.extend(self.tasks.stopwatch.instead(at).cloned());
         effects.marks = self.tasks.marks.instead(at);

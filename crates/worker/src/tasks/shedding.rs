@@ -155,6 +155,23 @@ impl Shedding<'_> {
         kept.into_iter().for_each(|at| self.tasks.queue.push(&self.tasks.held[at].call.label, at));
     }
 
+    /// Takes a waiting task that `is_wanted` out of the queue, looking at no more than `looks`. The caller must place it.
+    pub fn take_one(
+        &mut self,
+        looks: usize,
+        is_wanted: impl Fn(&Tasks, usize) -> bool,
+    ) -> Option<usize> {
+        let (mut kept, mut taken) = (Vec::new(), None);
+        while taken.is_none()
+            && kept.len() < looks
+            && let Some(at) = self.tasks.queue.pop_last()
+        {
+            if is_wanted(self.tasks, at) { taken = Some(at) } else { kept.push(at) }
+        }
+        kept.into_iter().for_each(|at| self.tasks.queue.push(&self.tasks.held[at].call.label, at));
+        taken.inspect(|&at| self.tasks.held[at].state = State::Placing)
+    }
+
     /// Gives up the large tasks that wait.
     pub fn shed_large(&mut self) {
         self.tasks.room.release(|_| true).into_iter().for_each(|at| self.give_up(at));

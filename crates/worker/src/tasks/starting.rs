@@ -3,7 +3,7 @@
 use allback_protocol::link::Time;
 use allback_protocol::queue::{End, Queue};
 use allback_protocol::reserve::Keep;
-use allback_protocol::settings::Stake;
+use allback_protocol::settings::{OwnerKey, Stake};
 use allback_protocol::summary::QueueSummary;
 use allback_protocol::task::{Delivery, Place, Tie};
 use allback_protocol::{JobId, TaskId};
@@ -22,6 +22,10 @@ impl Tasks {
     #[inline]
     pub fn starting(&mut self) -> Starting<'_> {
         Starting { tasks: self }
+    }
+
+    pub fn owner_of(&self, job: JobId) -> OwnerKey {
+        self.turns.stake(job).owner
     }
 }
 
@@ -93,6 +97,7 @@ impl Starting<'_> {
                 puts_wait: delivery.puts_wait,
                 ..Default::default()
             },
+            recheck: super::Recheck::with(delivery.witnesses),
         });
         let mut needs = needs.unwrap_or_default();
         needs.least.extra_slots = label.extra_slots;
@@ -129,6 +134,13 @@ impl Starting<'_> {
         self.tasks.room.start(now).map(|at| self.begin_run(at, now))
     }
 
+    /// A run of `job` has got a slot.
+    #[inline]
+    pub fn begin_turn(&mut self, job: JobId) {
+        self.tasks.keeper.start(job);
+        self.tasks.turns.start(job);
+    }
+
     fn begin_run(&mut self, at: usize, now: Time) -> Run {
         self.tasks.memory.start(
             at,
@@ -136,8 +148,7 @@ impl Starting<'_> {
             self.tasks.room.needs(at),
             now,
         );
-        self.tasks.keeper.start(self.tasks.held[at].call.label.job);
-        self.tasks.turns.start(self.tasks.held[at].call.label.job);
+        self.begin_turn(self.tasks.held[at].call.label.job);
         self.tasks.held[at].state = State::Running { since: now };
         self.tasks.meter.start(at, &self.tasks.held[at].call.label, now);
         self.tasks.running += 1;

@@ -1,9 +1,10 @@
 //! Runs end, or are abandoned: their slots come free only when their threads return.
 
-use allback_protocol::AccountId;
 use allback_protocol::link::Time;
+use allback_protocol::{AccountId, JobId};
 
 use super::{Held, Run, Staging, State, Tasks, is_in};
+use crate::batches::Member;
 use crate::call::{self, Call, Emitted, Payload};
 use crate::changes::Cancelled;
 use crate::ticket::Ticket;
@@ -61,6 +62,13 @@ impl Stopping<'_> {
         meter.stop(at, loan.map(|loan| &mut loan.cost), now);
     }
 
+    /// A run of `job` has left its slot, which it `took` from rivals for so long. It has `lasted` if it has finished.
+    #[inline]
+    pub fn end_turn(&mut self, job: JobId, took: Time, lasted: Option<Time>) {
+        self.tasks.turns.stop(job, took);
+        self.tasks.keeper.stop(job, || lasted);
+    }
+
     /// Frees the run's slot. Gives the task and when it started, unless it was abandoned.
     pub fn stop(&mut self, Run(at): Run, now: Option<Time>) -> Option<(usize, Time)> {
         self.tasks.running -= 1;
@@ -69,17 +77,15 @@ impl Stopping<'_> {
         self.tasks.memory.stop(at, now.is_some() && self.tasks.held[at].state != State::Abandoned);
         self.tasks.room.stop(at, now);
         self.tasks.stopwatch.stop(at);
-        let Held { call, state, .. } = &self.tasks.held[at];
-        let has_rival = || self.tasks.queue.jobs().any(|job| job != call.label.job);
-        let took = match (*state, now) {
-            (State::Running { since }, Some(now)) if has_rival() => now.saturating_sub(since),
-            _ => Time::ZERO,
-        };
-        self.tasks.turns.stop(call.label.job, took);
-        self.tasks.keeper.stop(call.label.job, || match *state {
-            State::Running { since } => Some(now?.saturating_sub(since)),
-            _ => None,
-        });
+        if self.tasks.batches.set(at, None).is_none_or(Member::has_slot) {
+            let Held { call: Call { label, .. }, state, .. } = &self.tasks.held[at];
+            let lasted = match (*state, now) {
+                (State::Running { since }, Some(now)) => Some(now.saturating_sub(since)),
+                _ => None,
+            };
+            let took = lasted.filter(|_| self.tasks.queue.jobs().any(|job| job != label.job));
+            self.end_turn(label.job, took.unwrap_or_default(), lasted);
+        }
         if let State::Running { since } =
             std::mem::replace(&mut self.tasks.held[at].state, State::Ending)
         {
@@ -165,7 +171,8 @@ impl Stopping<'_> {
         let Held { call: Call { label, mark, place, .. }, state, speculation, id, .. } =
             self.tasks.held[at];
         let call = Call { label, mark, place, tables: Default::default(), payload: Payload::new() };
-        let run = Held { call, id: None, state, speculation: None, ..self.tasks.held[at] };
+        let run =
+            Held { call, id: None, state, speculation: None, recheck: None, ..self.tasks.held[at] };
         let task = std::mem::replace(&mut self.tasks.held[at], run);
         self.abandon(at);
         let moved_to = self.tasks.held.insert(Held { state: State::Ending, ..task });

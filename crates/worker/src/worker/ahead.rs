@@ -24,10 +24,11 @@ impl Worker {
 }
 
 impl RunsAhead<'_> {
-    /// Whether another run should start ahead. None does while a slot is free or is to be kept, or a run will want one back.
+    /// Whether another run should start ahead. None does while a slot is to be kept or a run will want one back, nor while
+    /// a slot is free, unless waking a thread for it costs more than to wait for the next that finishes.
     pub fn wants_run_ahead(&self) -> bool {
         self.worker.slots.ahead() < self.worker.timing.runs_ahead(self.worker.on_threads())
-            && self.worker.free_slots() == 0
+            && (self.worker.free_slots() == 0 || self.worker.timing.is_crowded())
             && self.worker.out_of_slots() == 0
             && KeptSlots::of(self.worker).promised == 0
     }

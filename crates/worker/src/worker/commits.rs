@@ -71,7 +71,11 @@ impl Worker {
     }
 
     fn demand(&self) -> WorkerDemand {
-        self.timing.demand(self.width(), self.policy.horizon(&self.situation()))
+        let mut demand = self.timing.demand(self.width(), self.policy.horizon(&self.situation()));
+        if demand.want > 0 {
+            demand.want += self.tasks.batches.stock();
+        }
+        demand
     }
 
     /// How many tasks run here, or wait for a slot, but for those in kept slots.
@@ -108,6 +112,8 @@ impl Committer<'_> {
 
     pub(super) fn commit(&mut self, now: Time) {
         self.shed(now);
+        let news = self.worker.news().unwrap_or_default();
+        let patience = self.worker.policy.patience(&news, &self.worker.situation());
         reserve::report(self.worker, true, now);
         let mut commit = Commit {
             demand: self.worker.demand(),
@@ -142,7 +148,7 @@ impl Committer<'_> {
         let (policy, here) = self.worker.consult();
         policy.record_commit(&here, now);
         self.worker.bank_stats.record_commit(now);
-        self.worker.session.commit(cut.encoded, now);
+        self.worker.session.commit(cut.encoded, patience, now);
     }
 
     fn take_requests(&mut self) -> Vec<Request> {

@@ -46,7 +46,7 @@ impl Worker {
                 }
                 self.bank_link().handle_deliveries(tasks, now);
             }
-            Some(FromBank::Receipt { seq, position, pace_us, idle, room, replies }) => {
+            Some(FromBank::Receipt { seq, position, pace_us, idle, room, is_crowded, replies }) => {
                 let is_awaited = self.session.handle_receipt(seq, position);
                 self.waits.set_lacks_news(false);
                 if is_awaited {
@@ -54,6 +54,7 @@ impl Worker {
                     self.bank_stats.record_receipt(interval, now);
                     self.bank_stats.record_idle(idle);
                     self.tasks.windows.handle_receipt(room);
+                    self.saves.is_bank_crowded = is_crowded;
                     self.bank_link().handle_replies(replies);
                 }
             }
@@ -115,6 +116,10 @@ impl Worker {
                 self.events.push_back(Event::Revoked(credentials));
             }
             Some(FromBank::Guides(_, banks)) => self.events.push_back(Event::Guides(banks)),
+            Some(FromBank::Trace(job)) => {
+                self.events.extend(self.recorder.is_off().then_some(Event::Traced));
+                self.recorder.handle_order(job, now);
+            }
             Some(FromBank::Move) => self.lifecycle.move_out(Stage::Draining),
             Some(FromBank::Stopped) => self.is_cluster_stopped = true,
             Some(FromBank::Notice) => self.events.push_back(Event::Notice),
@@ -132,6 +137,7 @@ impl Worker {
     /// Does what has fallen due, a commit above all. It is cheap to call early.
     pub fn handle_timeout(&mut self, now: Time) {
         self.session.handle_timeout(now);
+        self.tasks.batches.handle_timeout(now);
         self.timing.handle_timeout(self.tasks.running(), self.on_threads(), now);
         if now >= self.sweep_at {
             self.puts().sweep_tables(now);
@@ -155,8 +161,8 @@ impl Worker {
         }
         self.puts().tend_tables(now);
         if self.lifecycle.is_draining() {
-            let is_saving =
-                self.saves.early > 0 || self.tasks.tables.unsaved_tables.has_promises(now);
+            let is_saving = self.early_puts().keep_draining(now)
+                || self.tasks.tables.unsaved_tables.has_promises(now);
             let has_orphans = self.awaits_orphans && self.tasks.has_orphans();
             if self.tasks.is_drained() && !is_saving && !has_orphans {
                 self.departure().end_drain();

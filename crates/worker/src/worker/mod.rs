@@ -1,18 +1,22 @@
 //! One identity's state, and what it can ask of its bank.
 
 mod ahead;
+mod asking;
 mod backlog;
 mod bank_link;
+mod batching;
 mod checkpoints;
 mod commits;
 mod driver;
 mod early_puts;
 mod escrows;
+mod glance;
 mod loans;
 mod memory;
 mod notice;
 mod offers;
 mod readers;
+mod recording;
 mod reserve;
 mod runs;
 mod stubs;
@@ -39,6 +43,7 @@ use bytes::Bytes;
 
 pub use self::ahead::RunsAhead;
 pub use self::bank_link::BankLink;
+pub use self::batching::Batching;
 pub use self::checkpoints::Checkpoints;
 pub use self::early_puts::{EarlyPuts, LEAST_EARLY_BYTES};
 pub use self::escrows::Escrows;
@@ -47,13 +52,15 @@ pub use self::memory::RunMemory;
 pub use self::notice::Departure;
 pub use self::offers::Sending;
 pub use self::readers::Readers;
+pub use self::recording::NotedWait;
 use self::reserve::KeptSlots;
 pub use self::stubs::Stubs;
 pub use self::tables::{Put, Puts};
 pub use self::time_limits::TimeLimits;
-pub use self::waiting::{WaitingRuns, WaitsFor};
+pub use self::waiting::{MAX_FAVOURED, WaitingRuns, WaitsFor};
 use crate::Handle;
 use crate::backoff::Backoff;
+use crate::batches::Member;
 use crate::borrower::Borrower;
 use crate::bounds::Bounds;
 use crate::cancellations::Cancellations;
@@ -61,6 +68,7 @@ use crate::fleet::Fleet;
 use crate::hand_over::HandOver;
 use crate::lender::Lender;
 use crate::lifecycle::{Lifecycle, Stage};
+use crate::recorder::Recorder;
 use crate::requests::Requests;
 use crate::reserved_ids::ReservedIds;
 use crate::saves::Saves;
@@ -96,6 +104,7 @@ pub struct Worker {
     bounds: Arc<Bounds>,
     reserved_ids: ReservedIds,
     backoff: Backoff,
+    recorder: Recorder,
     /// For the next commit: the runs that were stopped for their memory.
     outgrowths: Vec<Outgrowth>,
     last_outgrowth: Option<Outgrowth>,
@@ -109,6 +118,7 @@ pub struct Worker {
     away_key: u64,
     /// What the last commit said.
     told: Told,
+    asked: asking::Asked,
     /// How many tasks its bank has asked it to keep, if it has yet to shed the others.
     keep: Option<u32>,
     summary_at: Time,
@@ -167,6 +177,8 @@ pub enum Event {
     Notice,
     /// Have the disk take no more copies, and then call [`crate::Departure::handle_closed_disk`].
     CloseDisk,
+    /// Somebody has begun to trace a job. Call [`Worker::send_recordings`] from now on.
+    Traced,
 }
 
 /// How a flush or a request went.
@@ -210,9 +222,12 @@ impl Worker {
         let WorkerConfig { bank, replicas, cluster, profile, cores, unsaved_bytes } = config;
         let slots = profile.slots;
         Worker {
-            tasks: Tasks::new(profile.nonce, profile.types.clone()).with_size(profile.size()),
+            tasks: Tasks::new(profile.nonce, profile.types.clone())
+                .with_size(profile.size())
+                .on_host(&profile.host),
             away_key: profile.nonce,
             backoff: Backoff::default(),
+            recorder: Recorder::default(),
             fleet: Fleet::new(bank, profile.nonce),
             lender: Lender::new(first_serial(profile.nonce)),
             borrower: Borrower::default(),
@@ -239,6 +254,7 @@ impl Worker {
             has_overdue_save: false,
             unsaved_bytes,
             short_of_room_until: Time::ZERO,
+            asked: Default::default(),
             keep: None,
             told: Told {
                 demand: WorkerDemand { width: slots, want: slots },
@@ -278,7 +294,7 @@ impl Worker {
     }
 
     fn on_threads(&self) -> u32 {
-        self.slots.on_threads(self.tasks.running())
+        self.slots.on_threads(self.tasks.running() - self.tasks.batches.without_slots())
     }
 
     /// How many tasks should have begun, outside the slots that are kept for light jobs.
@@ -286,9 +302,20 @@ impl Worker {
         self.open_slots().saturating_sub(KeptSlots::of(self).all())
     }
 
-    /// How many tasks there are slots for, counting those that wait for bytes.
+    /// How many tasks there are slots for, counting those that wait for bytes or share a batch.
     fn all_slots(&self) -> u32 {
-        self.slots.width(&self.timing, self.tasks.abandoned() + self.tasks.room().extra_slots())
+        let batches = &self.tasks.batches;
+        let riding = batches.without_slots() - batches.count(Member::Claiming);
+        self.slots.width(
+            &self.timing,
+            self.tasks.abandoned() + self.tasks.room().extra_slots(),
+            riding,
+        )
+    }
+
+    /// How many slots the runs would take if none were out. One that is out has freed only the first of its slots.
+    fn slots_taken(&self) -> u32 {
+        self.tasks.running() + self.tasks.room().extra_slots() - self.tasks.batches.without_slots()
     }
 
     /// The same, unless no more may begin just now.

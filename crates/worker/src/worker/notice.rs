@@ -1,8 +1,9 @@
 //! A worker that leaves for good: it drains, and stays until its disk's copies are replaced.
 
+use allback_protocol::TableId;
 use allback_protocol::link::Time;
+use allback_protocol::message::BankInfo;
 use allback_protocol::tables::{FromCatalog, ToCatalog};
-use allback_protocol::{BankId, TableId};
 
 use super::{Event, Stage, Worker};
 use crate::Origin;
@@ -25,6 +26,12 @@ impl Departure<'_> {
     /// Starts no more tasks, gives up those that wait, and leaves once the running ones have ended.
     pub fn drain(&mut self) {
         self.worker.lifecycle.advance(Stage::Draining);
+    }
+
+    /// The same for a process that will be back at once. Its slots stand idle meanwhile, so it waits for early saves
+    /// only as long as it would take to run their tasks again.
+    pub fn drain_for_restart(&mut self, now: Time) {
+        self.worker.lifecycle.restart(now);
     }
 
     /// Has a drain wait for orphans too. They cannot count, but nobody has asked for them to be cut short.
@@ -53,8 +60,22 @@ impl Departure<'_> {
     }
 
     /// The bank that the next identity should join, if it was sent to one.
-    pub fn destination(&self) -> Option<BankId> {
-        self.worker.lifecycle.destination()
+    pub fn destination(&self) -> Option<BankInfo> {
+        self.worker.lifecycle.destination().cloned()
+    }
+
+    /// Whether it may choose its bank, has no lease from this one, and would lose no work by leaving it.
+    pub fn may_defect(&self, now: Time) -> bool {
+        let worker = &*self.worker;
+        worker.lifecycle.may_relocate() && !worker.has_lease(now) && worker.remembered() == 0
+    }
+
+    /// Ends the identity without a word from its bank, if it still may, so that the next can join that one.
+    pub fn defect(&mut self, to: BankInfo, now: Time) {
+        if self.may_defect(now) {
+            self.worker.lifecycle.defect(to);
+            self.worker.events.push_back(Event::Fenced);
+        }
     }
 
     /// Ends the identity without a word from its bank, which is out of reach and being removed.

@@ -4,12 +4,13 @@ use allback_protocol::limits;
 use allback_protocol::link::Time;
 use allback_protocol::size::Needs;
 use allback_protocol::standing::Blame;
+use allback_protocol::trace::RunEnd;
 use allback_sched::{Occupancy, Outlets, Situation};
 
 use super::{KeptSlots, Worker, reserve};
 use crate::tasks::State;
 use crate::tasks::Step;
-use crate::{Call, Effects, Run};
+use crate::{Call, Effects, Rechecks, Run};
 
 impl Worker {
     /// How many tasks could start now.
@@ -28,7 +29,10 @@ impl Worker {
         let others = |needs: Needs| Occupancy {
             has_memory: self.tasks.memory.has_room_for(u64::from(needs.reserved_mib) << 20),
             runs: self.tasks.running(),
-            in_slots: self.tasks.running().saturating_sub(self.slots.waiting()),
+            in_slots: self
+                .tasks
+                .running()
+                .saturating_sub(self.slots.waiting() + self.tasks.batches.without_slots()),
             has_small: self.tasks.startable(1) > 0,
         };
         self.tasks.room().can_start(others, now) && self.lifecycle.is_working()
@@ -84,6 +88,30 @@ impl Worker {
         self.tasks.runs()
     }
 
+    /// The runs of rechecked jobs.
+    pub fn rechecks(&mut self) -> Rechecks<'_> {
+        self.tasks.rechecks()
+    }
+
+    /// Abandons a `run` that may not [opt out](Rechecks::opt_out), and hands its task back with that testimony, if the
+    /// two can be parted just now. Says whether it is abandoned.
+    pub fn end_as_witness(&mut self, run: &Run, now: Time) -> bool {
+        if !self.is_abandoned(run)
+            && self.tasks.can_part(run.0)
+            && let Some((blame, description)) = self.tasks.rechecks().objection(run.0)
+        {
+            let task = self.tasks.stopping().part_from_run(run.0);
+            self.tasks.holding().take_step(task, Step::Fail(blame, description), now);
+            self.loans().settle_loans(now);
+        }
+        self.is_abandoned(run)
+    }
+
+    /// Whether a task waits here that some hosts cannot take, since they are its witnesses.
+    pub fn has_witnessed_waiting(&self) -> bool {
+        self.tasks.has_witnessed_waiting()
+    }
+
     /// Whether `run` runs alone, because its task may have crashed a worker before.
     pub fn is_suspect(&self, run: &Run) -> bool {
         self.tasks.room().needs(run.0).is_suspect
@@ -111,6 +139,7 @@ impl Worker {
     pub fn finish(&mut self, run: Run, effects: &mut Effects, now: Time) {
         self.tasks.marks.finish(run.0, effects);
         let is_suspect = self.is_suspect(&run);
+        self.record(&run, RunEnd::Finished(effects.tally.finished), effects.took, now);
         self.tasks.stopping().stop_meter(&run, now);
         if let Some((at, since)) = self.tasks.stopping().stop(run, Some(now)) {
             let lasted = now.saturating_sub(since);
@@ -119,6 +148,7 @@ impl Worker {
                 effects.took.map_or(lasted, |took| took.min(lasted)),
                 effects.tally.finished,
             );
+            self.timing.record_threads(self.on_threads() + self.slots.ahead());
             self.tasks.reporting().note_success(at, effects.tally.finished, lasted);
             if self.tasks[at].is_reader {
                 let each = lasted.div_f64(effects.tally.finished.max(1) as f64);
@@ -133,7 +163,9 @@ impl Worker {
                 let label = self.tasks[at].call.label;
                 self.loans().outlets(&label, &effects.children, now)
             };
-            if is_suspect && effects.tables().any(|table| !table.is_settled()) {
+            if let Some((blame, description)) = self.tasks.rechecks().objection(at) {
+                self.tasks.holding().take_step(at, Step::Fail(blame, description), now);
+            } else if is_suspect && effects.tables().any(|table| !table.is_settled()) {
                 // It may be suspected in place of a child, which can be blamed only once it is logged.
                 self.tasks.finishing().stage(at, effects, now);
             } else {
@@ -152,6 +184,7 @@ impl Worker {
             return run;
         }
         self.tasks.marks.finish(run.0, effects);
+        self.record(&run, RunEnd::Finished(effects.tally.finished), None, now);
         self.tasks.stopping().stop_meter(&run, now);
         let (at, since) = self.tasks.stopping().stop(run, Some(now)).expect("it is not abandoned");
         let lasted = now.saturating_sub(since);
@@ -167,10 +200,12 @@ impl Worker {
 
     /// The run has failed. Its bank decides when and where the task runs again, if at all.
     pub fn fail(&mut self, run: Run, blame: Blame, mut error: String, now: Time) {
+        self.record(&run, RunEnd::Failed, None, now);
         self.tasks.stopping().stop_meter(&run, now);
         if let Some((at, since)) = self.tasks.stopping().stop(run, None) {
             self.tasks.reporting().note_failure(at, now.saturating_sub(since));
             limits::shorten(&mut error);
+            let blame = if self.tasks.rechecks().is_barred(at) { Blame::Barred } else { blame };
             self.tasks.holding().take_step(at, Step::Fail(blame, error), now);
         }
         self.loans().settle_loans(now);

@@ -101,9 +101,15 @@ impl Stubs<'_> {
     pub(super) fn handle_answer(&mut self, table: TableId, answer: &Answer) {
         if let (Some(stub), Answer::Sources { .. } | Answer::Lost) =
             (self.worker.tasks.tables.get(table), answer)
+            && self.is_stub(&stub)
         {
-            self.worker.tasks.tables.unsaved_tables.handle_fate(&stub, Fate::Saved);
+            self.worker.tasks.tables.unsaved_tables.handle_recorded(&stub);
         }
+    }
+
+    /// Tells those who have asked that `table` is saved.
+    pub(super) fn tell_saved(&mut self, table: TableId, askers: Vec<WorkerId>) {
+        askers.into_iter().for_each(|asker| self.tell(asker, table, Fate::Saved));
     }
 
     /// Wakes the runs whose stubs are saved.
@@ -142,13 +148,18 @@ impl Stubs<'_> {
             .events
             .extend(refused.map(|ticket| Event::Answered(ticket, Outcome::Cancelled)));
 
-        let awaited = self.worker.tasks.awaited().flat_map(|(_, awaited)| awaited.handles());
+        let awaited = self
+            .worker
+            .tasks
+            .awaited()
+            .flat_map(|(_, awaited)| unsaved_tables.with_contents(awaited.handles()));
         let lost: Handles =
             awaited.filter(|table| unsaved_tables.is_lost(table)).cloned().collect();
         if lost.is_empty() {
         } else if lost.iter().any(|stub| unsaved_tables.is_returned(stub)) {
             self.worker.puts().give_up_holds(|tables, it| {
-                it.handles().any(|table| tables.unsaved_tables.is_lost(table))
+                let unsaved = &tables.unsaved_tables;
+                unsaved.with_contents(it.handles()).any(|table| unsaved.is_lost(table))
             });
             self.worker.tasks.tables.unsaved_tables.set_returned(&lost, false);
         } else {
@@ -156,7 +167,7 @@ impl Stubs<'_> {
         }
     }
 
-    pub(super) fn tell(&mut self, asker: WorkerId, table: TableId, fate: Fate) {
+    fn tell(&mut self, asker: WorkerId, table: TableId, fate: Fate) {
         let answer = match fate {
             Fate::Saved => Datagram::Saved(table),
             Fate::Lost => Datagram::Lost(table),

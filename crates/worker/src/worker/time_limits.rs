@@ -5,11 +5,15 @@
 
 use std::time::Duration;
 
+use allback_protocol::JobId;
 use allback_protocol::link::Time;
+use allback_protocol::settings::OwnerKey;
+use allback_protocol::standing::Blame;
 use allback_protocol::task::Label;
 
 use super::{Stage, Worker};
 
+use crate::tasks::Step;
 use crate::{Call, Run};
 
 /// The time limits of a worker's runs.
@@ -24,6 +28,11 @@ impl Worker {
         TimeLimits { worker: self }
     }
 
+    /// Whose a job is that this worker has tasks of.
+    pub fn owner_of(&self, job: JobId) -> OwnerKey {
+        self.tasks.owner_of(job)
+    }
+
     /// Whether any thread is in a task's code.
     pub fn has_busy_thread(&self) -> bool {
         self.on_threads() > 0
@@ -35,6 +44,7 @@ impl TimeLimits<'_> {
     pub fn limit(&mut self, run: &Run, time: Duration, mut instead: Call, now: Time) {
         if !self.worker.is_abandoned(run) {
             self.worker.tasks.marks.limit(run.0, &mut instead);
+            self.worker.tasks.rechecks().note_limit(run.0);
             self.worker.tasks.stopwatch.limit(run.0, time, instead, now);
         }
     }
@@ -97,6 +107,14 @@ impl TimeLimits<'_> {
         for at in self.worker.tasks.stopwatch.overdue(now) {
             // A crash halts the threads, so no run gets its time from then on.
             if self.worker.lifecycle.stage() < Stage::Leaving && self.worker.tasks.can_part(at) {
+                if self.worker.tasks.batches.has_company(at) {
+                    // Another task may have used up its time. Its next run is alone.
+                    let task = self.worker.tasks.stopping().part_from_run(at);
+                    let step = Step::Fail(Blame::Nobody, "its batch outlasted its limit".into());
+                    self.worker.tasks.holding().take_step(task, step, now);
+                    self.worker.loans().settle_loans(now);
+                    continue;
+                }
                 // On a machine whose solver hangs, no other run would ever show that it is slow.
                 let worked = self.worker.time_worked(&Run(at), now);
                 self.worker.tasks.reporting().note_success(at, 1, worked);

@@ -235,6 +235,11 @@ impl<'a> Bench<'a> {
         }
     }
 
+    /// Gives the next jobs these `options`.
+    pub(crate) fn set_job_options(&mut self, options: allback::JobOptions) {
+        self.client = self.client.with_job_options(options);
+    }
+
     /// Has the next job move to another cluster `after` so long. Gives the client and the fleet of that.
     pub(crate) fn plan_move(
         &mut self,

@@ -27,12 +27,23 @@ const BEGAN: &str = "chains_began";
 impl Spent {
     /// Counts it for the `chain` with this number.
     pub fn count(&self, cx: &mut Context, chain: u64) {
-        for (part, time) in PARTS.iter().zip([self.working, self.making, self.saving, self.reading])
-        {
+        for (part, time) in PARTS.iter().zip(self.parts()) {
             if !time.is_zero() {
                 cx.add(&format!("{part}.{chain}"), time.as_micros() as u64);
             }
         }
+    }
+
+    /// Logs a run that is a step of a `chain`, or has made or read a table. `bench/fleet/where.py` reads these lines.
+    pub fn log(&self, chain: Option<u64>, depth: u32) {
+        let [working, making, saving, reading] = self.parts().map(|it| it.as_secs_f32());
+        if chain.is_some() || making + reading > 0.0 {
+            tracing::debug!(chain, depth, working, making, saving, reading, "step");
+        }
+    }
+
+    fn parts(&self) -> [Duration; 4] {
+        [self.working, self.making, self.saving, self.reading]
     }
 }
 

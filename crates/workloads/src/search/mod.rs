@@ -223,6 +223,7 @@ impl Goal {
             let table = self.tables[n].as_ref().ok_or("a reference is missing")?;
             timed(&mut spent.reading, || content(n).read(cx, table))?;
         }
+        spent.log(self.node.chain(), depth);
         if let Some(chain) = self.node.chain() {
             spent.count(cx, chain);
             if depth == tree.depth {

@@ -73,14 +73,24 @@ impl Shapes {
         bench.figure("shapes", json!(outcomes));
         outcomes.sort_by(|a, b| a.ratio.total_cmp(&b.ratio));
         if let Some(worst) = outcomes.last() {
-            let middle = [outcomes.len() - 1, outcomes.len()].map(|n| outcomes[n / 2].ratio);
-            bench.figure("median_ratio", (middle[0] + middle[1]) / 2.0);
+            bench.figure(
+                "median_ratio",
+                median(&Vec::from_iter(outcomes.iter().map(|it| it.ratio))),
+            );
             bench.figure("worst_ratio", worst.ratio);
+            let mut with_saves = Vec::from_iter(outcomes.iter().map(|it| it.ratio_with_saves));
+            with_saves.sort_by(f64::total_cmp);
+            bench.figure("median_ratio_with_saves", median(&with_saves));
+            bench.figure("worst_ratio_with_saves", with_saves[with_saves.len() - 1]);
             bench.figure("worst_seed", worst.seed.to_string());
             bench.figure("shapes_stopped", outcomes.iter().filter(|it| it.stopped).count());
         }
         Ok(())
     }
+}
+
+fn median(sorted: &[f64]) -> f64 {
+    (sorted[(sorted.len() - 1) / 2] + sorted[sorted.len() / 2]) / 2.0
 }
 
 /// How one shape ran.
@@ -89,6 +99,8 @@ struct Outcome {
     seed: u64,
     /// Its time over its bound.
     ratio: f64,
+    /// Its time over the bound in which large puts wait for their saves.
+    ratio_with_saves: f64,
     /// Whether it was cancelled for taking too long, so that the ratio is really higher.
     stopped: bool,
     seconds: f64,
@@ -96,6 +108,7 @@ struct Outcome {
     /// The part of the bound that is greatest.
     limit: &'static str,
     bound: Bound,
+    bound_with_saves: Bound,
     tasks: u64,
     tables: u64,
     shape: Shape,
@@ -105,6 +118,7 @@ impl Outcome {
     fn of(shape: Shape, hardware: &Hardware, bench: &mut Bench) -> Result<Outcome, BenchError> {
         let walked = walk::walk(&shape, hardware);
         let (bound_seconds, limit) = walked.bound.greatest();
+        let bound_with_saves = walk::bound_with_saves(&shape, hardware);
         let patience = Duration::from_secs_f64(GIVE_UP_RATIO * bound_seconds);
         let (root, before) = (Work { shape, node: Node::root(&shape) }, bench.seconds());
         let job = bench.run_job_within(&root, walked.answer, patience)?;
@@ -120,11 +134,13 @@ impl Outcome {
         Ok(Outcome {
             seed: shape.seed,
             ratio: if job.is_some() { seconds / bound_seconds } else { GIVE_UP_RATIO },
+            ratio_with_saves: seconds / bound_with_saves.greatest().0,
             stopped: job.is_none(),
             seconds,
             bound_seconds,
             limit,
             bound: walked.bound,
+            bound_with_saves,
             tasks: walked.all_tasks,
             tables: walked.all_tables,
             shape,
@@ -140,6 +156,7 @@ impl fmt::Display for Outcome {
             f,
             "seed {seed}: {over}{ratio:5.2} = {seconds:5.2} s / {bound_seconds:.2} s by {limit}; "
         )?;
+        write!(f, "{over}{:.2} with saves; ", self.ratio_with_saves)?;
         write!(f, "{tasks} tasks, {tables} tables; {shape}")
     }
 }

@@ -1,4 +1,4 @@
-//! What a seed draws: the traits of one program. docs/workloads.md lists their ranges.
+//! What a seed draws: the traits of one program. bench/README.md lists their ranges.
 
 use std::fmt;
 

@@ -15,6 +15,9 @@ use crate::content::Content;
 /// The CPU time that the bound allows for each task.
 pub const SECONDS_PER_TASK: f64 = 20e-6;
 
+/// A put of more than this waits for its save in [`bound_with_saves`].
+const LARGE_BYTES: u64 = 2304 << 10;
+
 /// What a walk found.
 #[derive(Default)]
 pub struct Walked {
@@ -47,10 +50,21 @@ impl Bound {
 
 /// Runs every task as early as it could start if there were a slot for each.
 pub fn walk(shape: &Shape, hardware: &Hardware) -> Walked {
+    walk_with(shape, hardware, false)
+}
+
+/// The bound if every large put waits for three copies, and bytes take cores to make and to send over loopback. A
+/// runtime whose large puts return at once can beat it.
+pub fn bound_with_saves(shape: &Shape, hardware: &Hardware) -> Bound {
+    walk_with(shape, hardware, true).bound
+}
+
+fn walk_with(shape: &Shape, hardware: &Hardware, has_saves: bool) -> Walked {
     let root = Ready { node: Node::root(shape), at: 0.0, parent_elsewhere: None };
     let mut walk = Walk {
         shape,
         hardware,
+        has_saves,
         ready: vec![root],
         tables: Vec::new(),
         task: Running::default(),
@@ -65,6 +79,8 @@ pub fn walk(shape: &Shape, hardware: &Hardware) -> Walked {
 struct Walk<'a> {
     shape: &'a Shape,
     hardware: &'a Hardware,
+    /// Whether it is for [`bound_with_saves`].
+    has_saves: bool,
     ready: Vec<Ready>,
     tables: Vec<Table>,
     task: Running,
@@ -129,19 +145,35 @@ impl Walk<'_> {
         }
         let (hardware, mut bytes, mut most_of_one_putter) = (self.hardware, 0.0, 0.0_f64);
         for tables in self.tables.chunk_by(|a, b| a.putter == b.putter) {
-            let saved = tables.iter().filter(|table| {
-                table.needed_until - table.put_at > hardware.seconds_to_save(table.content.len)
-            });
+            let saved = tables.iter().filter(|table| self.must_be_saved(table));
             let saved_bytes: f64 = saved.map(|table| table.content.len as f64).sum();
             bytes += saved_bytes;
             most_of_one_putter = most_of_one_putter.max(saved_bytes);
         }
+        let needed = self.tables.iter().filter(|table| table.is_needed());
+        let making =
+            needed.map(|table| table.content.len as f64).sum::<f64>() / hardware.making_rate;
+        let sending = if hardware.machines > 1.0 { 0.0 } else { 2.0 * bytes / hardware.link_rate };
+        let for_bytes = if self.has_saves { making + sending } else { 0.0 };
         let Walked { answer, bound, all_tables, .. } = &mut self.walked;
         *all_tables = self.tables.len() as u64;
-        bound.cores = answer.tasks as f64 * SECONDS_PER_TASK / hardware.cores;
+        bound.cores = (answer.tasks as f64 * SECONDS_PER_TASK + for_bytes) / hardware.cores;
         bound.disks = 3.0 * bytes / (hardware.disk_rate * hardware.machines);
         bound.links = 2.0 * most_of_one_putter.max(bytes / hardware.links()) / hardware.link_rate;
         self.walked
+    }
+
+    /// A table that dies before its save could end needs none. With saves, measured rates have no say in that, or the
+    /// bound would jump from run to run.
+    fn must_be_saved(&self, table: &Table) -> bool {
+        let outlives_save = |on: &Hardware| {
+            table.needed_until - table.put_at > on.seconds_to_save(table.content.len)
+        };
+        match self.has_saves {
+            true if table.content.len > LARGE_BYTES => table.is_needed(),
+            true => outlives_save(&self.hardware.typical()),
+            false => outlives_save(self.hardware),
+        }
     }
 
     fn spend(&mut self, seconds: f64) {
@@ -151,6 +183,11 @@ impl Walk<'_> {
 }
 
 impl Table {
+    /// Whether any task that no cancel can drop has it.
+    fn is_needed(&self) -> bool {
+        self.needed_until > 0.0
+    }
+
     fn need_until(&mut self, time: f64) {
         self.needed_until = self.needed_until.max(time);
     }
@@ -168,6 +205,9 @@ impl World for Walk<'_> {
         self.spend(content.len as f64 / self.hardware.making_rate);
         let (putter, put_at) = (self.task.id, self.task.now);
         self.tables.push(Table { content, inner: inner.into(), putter, put_at, needed_until: 0.0 });
+        if self.has_saves && content.len > LARGE_BYTES {
+            self.task.now += self.hardware.seconds_to_save(content.len);
+        }
         Ok(self.tables.len() - 1)
     }
 

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use allback::Client;
 
-use super::forecast::{Forecast, Stay};
+use super::forecast::{Forecast, Health, Stay};
 use super::tasks::{HEALTH_VARIABLE, TASK_MEMORY};
 
 /// What a machine has beyond its tasks' memory, for the worker itself.
@@ -96,6 +96,8 @@ pub struct Aftermath {
     /// How many of either were still there at the end of their notice.
     pub notices_run_out: u64,
     pub lost_to_memory: u64,
+    /// The names of all that have lied.
+    pub liars: Vec<String>,
 }
 
 struct Present {
@@ -202,6 +204,7 @@ impl Storm {
     fn add(&mut self, stay: Stay) -> io::Result<()> {
         let name = format!("machine-{}", self.started);
         self.started += 1;
+        self.aftermath.liars.extend((stay.health == Health::Lying).then(|| name.clone()));
         let fleet = self.successor.as_deref().filter(|_| stay.is_successor).unwrap_or(&*self.fleet);
         let machine = fleet.start(MachineSpec {
             domain: stay.zone.map_or(name.clone(), |zone| format!("zone-{zone}")),

@@ -41,6 +41,7 @@ pub enum Health {
     Sound,
     Broken,
     Slow,
+    Lying,
 }
 
 /// The end of whichever machine has a place in the fleet then.
@@ -61,8 +62,9 @@ impl Forecast {
         let at = f64::from(weather.seconds) * between(dice, 0.6..0.8);
         let machines =
             if dice.bool() { weather.machines * 3 / 2 } else { weather.machines * 5 / 6 };
-        let lasting =
-            [Kind::Churn, Kind::Broken, Kind::Slow].into_iter().filter(|&it| weather.has(it));
+        let lasting = [Kind::Churn, Kind::Broken, Kind::Slow, Kind::Liar]
+            .into_iter()
+            .filter(|&it| weather.has(it));
         let kinds = lasting.chain([Kind::Calm]).collect();
         let next = Forecast::of_one_cluster(&Weather { kinds, machines, ..*weather }, dice.u64(..));
 
@@ -116,9 +118,11 @@ impl Forecast {
         let loss_at = replace_a_third(Kind::Loss, false);
 
         let mut health = Vec::new();
-        for (kind, sick, one_in) in
-            [(Kind::Broken, Health::Broken, 20), (Kind::Slow, Health::Slow, 12)]
-        {
+        for (kind, sick, one_in) in [
+            (Kind::Broken, Health::Broken, 20),
+            (Kind::Slow, Health::Slow, 12),
+            (Kind::Liar, Health::Lying, places),
+        ] {
             let state = if weather.has(kind) { sick } else { Health::Sound };
             health.extend(vec![state; places.div_ceil(one_in)]);
         }
@@ -163,8 +167,9 @@ impl Forecast {
     }
 }
 
-/// The machines that have one place in turn. A sick one is followed by another.
-fn stays(mut departures: Vec<Departure>, health: Health, zone: Option<usize>) -> Vec<Stay> {
+/// The machines that have one place in turn. A sick one is followed by another. A liar is not, since one task could
+/// meet both, and a recheck outvotes only one.
+fn stays(mut departures: Vec<Departure>, mut health: Health, zone: Option<usize>) -> Vec<Stay> {
     departures.sort_by(|a, b| a.at.total_cmp(&b.at));
     departures.push(Departure { at: f64::INFINITY, has_notice: false, replaced_at: f64::INFINITY });
     let (mut stays, mut from) = (Vec::new(), 0.0);
@@ -179,6 +184,9 @@ fn stays(mut departures: Vec<Departure>, health: Health, zone: Option<usize>) ->
             });
         }
         from = replaced_at.max(from);
+        if health == Health::Lying {
+            health = Health::Sound;
+        }
     }
     stays
 }

@@ -8,8 +8,8 @@ mod tasks;
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
-use allback::status::Verdict;
-use allback::{Backups, Client};
+use allback::status::{JobStatus, Verdict};
+use allback::{Backups, Client, Fraction, JobOptions};
 use clap::ValueEnum;
 use fastrand::Rng;
 
@@ -29,7 +29,7 @@ const PATIENCE: f64 = 8.0;
 /// The size of a `weather`, and what befalls its machines.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Weather {
-    /// What befalls the fleet [default: all but loss]
+    /// What befalls the fleet [default: all but loss and liar]
     #[arg(long, value_name = "KIND,...", value_delimiter = ',')]
     pub kinds: Vec<Kind>,
     /// How many machines there are at a time. Each has --slots, or 8
@@ -47,6 +47,9 @@ pub struct Weather {
     /// How many small jobs arrive in a second. Together they need a quarter of the slots
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u16).range(1..=1000))]
     pub job_rate: u16,
+    /// Have a second host confirm this part of the search's tasks [default: 1 with a liar, and else 0]
+    #[arg(long, value_name = "FRACTION")]
+    pub recheck: Option<Fraction>,
 }
 
 /// One kind of trouble.
@@ -78,6 +81,8 @@ pub enum Kind {
     Jobs,
     /// A random third goes at once without notice, and is replaced. The search is backed up, and rewinds
     Loss,
+    /// One machine says at once of every goal that there is nothing below it. The search is rechecked
+    Liar,
 }
 
 impl Weather {
@@ -107,7 +112,11 @@ impl Weather {
             let (search, all) = ((tasks.max(1), tree.mean), slots * u64::from(self.machines));
             Customers::draw(&mut Rng::with_seed(seed), arrivals, search, all)
         });
-        let work = walk.work + customers.as_ref().map_or(Duration::ZERO, Customers::work);
+        let recheck =
+            self.recheck.or(self.has(Kind::Liar).then_some(Fraction::ALL)).unwrap_or_default();
+        let runs_each = 1.0 + f64::from(recheck);
+        let work = walk.work.mul_f64(runs_each)
+            + customers.as_ref().map_or(Duration::ZERO, Customers::work);
         let earliest_end = customers.as_ref().map_or(0.0, Customers::earliest_end);
 
         let successor = forecast.move_at.map(|at| bench.plan_move(Duration::from_secs_f64(at)));
@@ -118,6 +127,7 @@ impl Weather {
             let wait = tenth.min(Backups::REWIND_AFTER);
             bench.back_up(Some(Backups::new(fleet.fresh_place(), tenth).rewind_after(wait)));
         }
+        bench.set_job_options(JobOptions::new().recheck(recheck));
         let storm = Storm::gather(fleet, successor, &forecast)?;
         bench.wait_for_workers(self.machines.into())?;
         let (began, date) = (Instant::now(), SystemTime::now());
@@ -150,10 +160,9 @@ impl Weather {
         }
         let aftermath = storm.end()?;
         bench.keep(aftermath.machines);
-        match job {
+        match job.map(|it| it.status()).transpose()? {
             None => bench.gave_up(patience),
-            Some(job) if self.has(Kind::Loss) => bench.figure("rewinds", job.status()?.rewinds),
-            Some(_) => {}
+            Some(status) => self.note_figures(bench, &status, &aftermath.liars),
         }
         let by_slots = forecast.time_for(work.as_secs_f64() / slots as f64);
         let bound = by_slots.max(walk.longest_path.as_secs_f64()).max(earliest_end);
@@ -166,6 +175,19 @@ impl Weather {
         Ok(())
     }
 
+    fn note_figures(&self, bench: &mut Bench, search: &JobStatus, liars: &[String]) {
+        if self.has(Kind::Loss) {
+            bench.figure("rewinds", search.rewinds);
+        }
+        if let Some(rechecked) = &search.rechecked {
+            bench.figure("runs_confirmed", rechecked.confirmed);
+            bench.figure("hosts_barred", search.settings.barred.len());
+        }
+        for host in search.settings.barred.iter().filter(|it| !liars.contains(it)) {
+            bench.problem(format!("{host} is honest, and was barred"));
+        }
+    }
+
     /// A run that takes longer waits for what will not come, such as a bank that is lost. It leaves time to
     /// start, and to cancel the job and free its tables once that is given up.
     pub fn deadline(&self) -> Duration {
@@ -173,8 +195,9 @@ impl Weather {
     }
 
     fn has(&self, kind: Kind) -> bool {
-        // Backups would hide a table that another kind has lost.
-        self.kinds.contains(&kind) || self.kinds.is_empty() && kind != Kind::Loss
+        // Backups would hide a table that another kind has lost, and a liar doubles the work.
+        self.kinds.contains(&kind)
+            || self.kinds.is_empty() && !matches!(kind, Kind::Loss | Kind::Liar)
     }
 
     /// The second at which the run is given up.

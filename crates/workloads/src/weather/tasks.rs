@@ -133,6 +133,9 @@ impl Task for Goal {
     fn run(mut self, cx: &mut Context) -> Result<(), TaskError> {
         count_task(cx);
         find_solver()?;
+        if *HEALTH == Health::Lying {
+            return Ok(());
+        }
         if self.tree.outage.is_some_and(|(start, end)| (start..end).contains(&SystemTime::now())) {
             return Err("the service that all tasks call is down".into());
         }

@@ -62,11 +62,14 @@ impl Identity {
         let (node, (tell, stage)) = (self.clone(), watch::channel(Stage::Saving));
         let mut ended = self.ended.subscribe();
         let save = async move {
+            let (began, bytes) = (Instant::now(), unsaved.bytes().len());
             let outcome = tokio::select! {
                 outcome = node.keep_trying(table, &unsaved, worked.max(ROOM_PATIENCE)) => outcome,
                 gone = node.store.announce_save(table) => Err(gone),
             };
             drop(unsaved);
+            let seconds = began.elapsed().as_secs_f32();
+            tracing::debug!(bytes, seconds, is_saved = outcome.is_ok(), "an early save has ended");
             let likeness = outcome.as_ref().ok().copied();
             node.with(|state, _| state.worker.early_puts().handle_end(table, likeness));
             // A drain may have waited for this alone.

@@ -54,6 +54,8 @@ pub(crate) struct Identity {
     pub signal_awaited_at: parking_lot::Mutex<Option<Instant>>,
     /// Rings every 0.2 to 0.6 s, when the driver is awake anyway. A chore with a timer of its own would wake it again.
     pub beat: Notify,
+    /// Somebody has begun to trace a job.
+    pub traced: Notify,
     mailbox: Option<Mailbox>,
     pool: Option<Box<dyn Pool>>,
     stir: Notify,
@@ -73,6 +75,8 @@ pub(crate) struct State {
     pub worker: Worker,
     waiting: FxHashMap<Ticket, oneshot::Sender<Outcome>>,
     pub listeners: Listeners,
+    /// The threads whose batches wait for a slot.
+    pub claimants: Vec<std::thread::Thread>,
     turns: DriverTurns,
 }
 
@@ -114,6 +118,7 @@ impl Identity {
                 worker: Worker::new(config),
                 waiting: FxHashMap::default(),
                 listeners: Listeners::new(),
+                claimants: Vec::new(),
                 turns: DriverTurns::new(),
             }),
             born: Instant::now(),
@@ -125,6 +130,7 @@ impl Identity {
             signal_awaited_at: Default::default(),
             mailbox,
             beat: Notify::new(),
+            traced: Notify::new(),
             stir: Notify::new(),
             alarm: pool.as_ref().and_then(|_| Alarm::new().ok()),
             recall: Notify::new(),
@@ -177,7 +183,7 @@ impl Identity {
             self.pool.iter().for_each(|pool| pool.handle_abandonment(&state.worker));
         }
         let outgoing = state.worker.loans().take_datagrams();
-        let State { worker, listeners, turns, .. } = &mut *state;
+        let State { worker, listeners, turns, claimants, .. } = &mut *state;
         let demand = ThreadDemand {
             now: self.instant(now),
             startable: worker.startable(now),
@@ -187,6 +193,9 @@ impl Identity {
         };
         if worker.waiting_runs().has_slot_to_return_to() {
             self.slot_is_free.notify_one();
+        }
+        if worker.batching().can_claim() {
+            claimants.drain(..).for_each(|thread| thread.unpark());
         }
         let is_recalled = listeners.recall_driver(demand.has_brisk_thread, now);
         let is_idle = listeners.has_thread() && !demand.has_brisk_thread;

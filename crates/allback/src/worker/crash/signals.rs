@@ -17,7 +17,7 @@ use allback_worker::CRASH_PATIENCE;
 use libc::{c_int, c_void, siginfo_t};
 
 use crate::node::Identity;
-use crate::worker::burst::BurstLock;
+use crate::run_state::burst::BurstLock;
 
 /// A stack overflow nests two handlers, which is too much for the stack that Rust gives them.
 const HANDLER_STACK_BYTES: usize = 128 << 10;

@@ -7,30 +7,14 @@ use allback_protocol::commit::ChildrenDigest;
 use allback_protocol::task::Place;
 use allback_worker::{Call, Handle};
 
-use super::hash::{hash, join};
 use super::{json, pickle};
+use crate::hash::{hash, join};
 use crate::payload::take_origins;
+use crate::run_state::sent::Sent;
 use crate::{DynamicTask, shape};
 
 /// Gives what stands for a table in a digest.
 pub(super) type Tables<'a> = &'a dyn Fn(&Handle) -> u64;
-
-/// The digest of the children that a run has sent since its last flush. Their order does not count, but their scopes do.
-#[derive(Default)]
-pub(super) struct Sent {
-    sum: [u64; 2],
-    count: u64,
-    /// Those that the next child may be in, the innermost last.
-    scopes: Vec<Scope>,
-}
-
-struct Scope {
-    /// The place of its continuation among the children, and that of its last member if that is known.
-    first: u64,
-    last: u64,
-    continuation: [u64; 2],
-    sum_before: [u64; 2],
-}
 
 impl Sent {
     pub fn add(&mut self, children: &[Call], by_content: Tables) {
@@ -41,34 +25,16 @@ impl Sent {
     }
 
     fn add_one(&mut self, child: &Call, form: shape::Form, by_content: Tables) {
-        while self.scopes.pop_if(|it| it.last < self.count).is_some() {}
         let mut own = [digest(child, form, &by_id); 2];
         if child.tables.iter().any(|it| by_content(it) != by_id(it)) {
             own[1] = digest(child, form, by_content);
         }
-        let outer = self.scopes.last().map_or([0; 2], |it| it.continuation);
-        let own = [0, 1].map(|at| join(outer[at], own[at]));
-        if let Place::After(members) = child.place {
-            let (first, last) = (self.count, self.count + u64::from(members.count));
-            self.scopes.push(Scope { first, last, continuation: own, sum_before: self.sum });
-        }
-        let times = if let Place::Wait(.., times) = child.place { times.into() } else { 1 };
-        self.sum = [0, 1].map(|at| self.sum[at].wrapping_add(own[at].wrapping_mul(times)));
-        self.count += 1;
-    }
-
-    /// Ends the scope whose continuation went ahead as the child `at`. One that was not filled leaves no trace.
-    pub fn end_scope(&mut self, at: u64, is_filled: bool) {
-        while let Some(scope) = self.scopes.pop_if(|it| it.first >= at) {
-            if !is_filled {
-                (self.sum, self.count) = (scope.sum_before, scope.first);
-            }
-        }
+        self.add_digests(child.place, own);
     }
 
     /// The digest that they have together with these further `children`, which are in no scope of theirs.
     pub fn with(&self, children: &[Call], by_content: Tables) -> ChildrenDigest {
-        let mut all = Sent { sum: self.sum, ..Sent::default() };
+        let mut all = self.without_scopes();
         all.add(children, by_content);
         ChildrenDigest { by_id: all.sum[0], by_content: all.sum[1] }
     }

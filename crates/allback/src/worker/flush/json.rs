@@ -2,7 +2,7 @@
 
 use serde::de::IgnoredAny;
 
-use super::hash::{hash, join};
+use crate::hash::{hash, join};
 
 /// Gives nothing for any other text. Numbers are compared as they are written, since reading them may round them.
 pub(super) fn digest(text: &[u8]) -> Option<u64> {

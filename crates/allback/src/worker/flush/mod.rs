@@ -1,9 +1,8 @@
 //! Children that start before their parent has returned.
 
 mod digest;
-mod hash;
 mod json;
-mod pickle;
+pub(super) mod pickle;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -11,40 +10,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use allback_protocol::commit::{ChildrenDigest, Flush};
 use allback_store::Store;
 use allback_worker::{Call, Handle, PutBy};
-use rustc_hash::FxHashMap;
 
-use self::digest::{Sent, by_id};
-use self::hash::{hash, join};
+use self::digest::by_id;
+use crate::hash::{hash, join};
 use crate::limits::{Limit, MAX_FLUSHES};
 use crate::node::Identity;
+use crate::run_state::flushes::{Flushes, Rechecking};
+use crate::run_state::sent::Sent;
 use crate::{Context, Error, Refusal, TableRef};
-
-/// What a run remembers of its own flushes.
-#[derive(Default)]
-pub(super) struct Flushes {
-    /// The bank would take a second use of one for a rerun's, and drop its children.
-    /// Each is kept with how many came before it.
-    names: FxHashMap<u64, usize>,
-    /// How many of those came before its last checkpoint.
-    saved: usize,
-    /// The [version](super::NewProgram::run_as) of the code that gives those names, or zero.
-    pub version: u32,
-    sent: Sent,
-    /// Marks the tables that this run has put, once it has put any.
-    putter: Option<u64>,
-}
-
-impl Flushes {
-    pub fn note_checkpoint(&mut self) {
-        // The heir's own type says which version may run it.
-        (self.version, self.sent, self.saved) = (0, Sent::default(), self.names.len());
-    }
-
-    /// Ends the scope whose continuation went ahead as the child `at`.
-    pub fn end_scope(&mut self, at: usize, is_filled: bool) {
-        self.sent.end_scope(at as u64, is_filled);
-    }
-}
 
 impl Context {
     /// Starts the children spawned so far, and waits until the cluster has accepted them.
@@ -58,6 +31,7 @@ impl Context {
         if self.spending.open_scopes > 0 {
             return Err(Error::FlushInScope);
         }
+        self.check_unchecked("flush")?;
         self.check_sound()?;
         self.settle()?;
         let has_children = self.has_unflushed_children();
@@ -71,7 +45,7 @@ impl Context {
         };
         let Flushes { sent, putter, .. } = &**self.flushes.get_or_insert_default();
         let digest =
-            sent.with(&self.effects.children, &|it| by_content(&self.identity, *putter, it));
+            sent.with(&self.effects.children, &|it| by_content(&self.identity, *putter, None, it));
         if is_second {
             // The bank must hear of it. The next try begins at the checkpoint, and would pass for a repeat of the first use.
             self.is_spent(name, digest, true)?;
@@ -117,9 +91,33 @@ impl Context {
     /// Takes the children that it still has. They belong to its next flush, if there is one.
     pub(super) fn take_children_to_send(&mut self) -> Vec<Call> {
         let children = std::mem::take(self.children());
-        let Flushes { sent, putter, .. } = &mut **self.flushes.get_or_insert_default();
-        sent.add(&children, &|it| by_content(&self.identity, *putter, it));
+        self.add_to_digest(&children);
         children
+    }
+
+    fn add_to_digest(&mut self, children: &[Call]) {
+        let Flushes { sent, putter, rechecking, .. } = &mut **self.flushes.get_or_insert_default();
+        sent.add(children, &|it| by_content(&self.identity, *putter, rechecking.as_ref(), it));
+    }
+
+    /// The digest of all the children of a run that has returned, and has never flushed.
+    pub(super) fn digest_of_children(&mut self) -> u64 {
+        let children = std::mem::take(self.children());
+        self.add_to_digest(&children);
+        self.effects.children = children;
+        std::mem::take(&mut self.flushes.get_or_insert_default().sent).into_nested()
+    }
+
+    pub(super) fn digest_of_task(&self, task: &Call) -> u64 {
+        let mut only = Sent::default();
+        only.add(std::slice::from_ref(task), &|it| self.digest_of_table(it));
+        only.into_nested()
+    }
+
+    pub(super) fn digest_of_table(&self, table: &Handle) -> u64 {
+        let flushes = self.flushes.as_deref();
+        let rechecking = flushes.and_then(|it| it.rechecking.as_ref());
+        by_content(&self.identity, flushes.and_then(|it| it.putter), rechecking, table)
     }
 
     /// Notes that this run has put `table`, with these tables `inside`.
@@ -127,8 +125,16 @@ impl Context {
         static PUTTERS: AtomicU64 = AtomicU64::new(0);
         let putter = &mut self.flushes.get_or_insert_default().putter;
         let run = *putter.get_or_insert_with(|| PUTTERS.fetch_add(1, Ordering::Relaxed));
-        let inside = inside.iter().map(|it| by_content(&self.identity, Some(run), it));
-        table.handle.put_by().get_or_init(|| PutBy { run, inside: inside.fold(0, join) });
+        let digest = inside.iter().map(|it| self.digest_of_table(it)).fold(0, join);
+        let rechecking = self.flushes.as_ref().and_then(|it| it.rechecking.as_ref());
+        let is_comparable = inside.iter().all(|it| match (it.put_by().get(), rechecking) {
+            (None, _) => true,
+            (_, Some(rechecking)) if !rechecking.goes_by_content(it) => true,
+            // This run cannot tell whether it was given that table, or has found it kept.
+            (Some(put), None) if put.run != run => false,
+            (Some(put), _) => put.is_comparable && it.likeness().get().is_some(),
+        });
+        table.handle.put_by().get_or_init(|| PutBy { run, inside: digest, is_comparable });
     }
 
     /// The version under which an earlier run of this task has flushed, if any has.
@@ -149,15 +155,26 @@ impl Context {
 
 /// Stands for a table by what it holds if `putter` has put it, since the next run would put it anew. To learn that of
 /// any other table, a flush would have to wait for its home.
-fn by_content(identity: &Arc<Identity>, putter: Option<u64>, table: &Handle) -> u64 {
-    let Some(put) = table.put_by().get().filter(|it| Some(it.run) == putter) else {
+fn by_content(
+    identity: &Arc<Identity>,
+    putter: Option<u64>,
+    rechecking: Option<&Rechecking>,
+    table: &Handle,
+) -> u64 {
+    let is_kept = || rechecking.is_some_and(|it| it.goes_by_content(table));
+    let Some(put) = table.put_by().get().filter(|it| Some(it.run) == putter || is_kept()) else {
         return by_id(table);
     };
+    rechecking.filter(|_| !put.is_comparable).inspect(|it| it.has_incomparable_table.set(true));
     // A save notes the likeness before it lets go of the bytes.
     if table.likeness().get().is_none()
         && let Some(body) = identity.with(|state, _| state.worker.puts().unsaved_body(table))
     {
         _ = table.likeness().set(Store::likeness_of(&body));
     }
-    table.likeness().get().map_or_else(|| by_id(table), |it| join(hash(&it.0), put.inside))
+    let Some(likeness) = table.likeness().get() else {
+        rechecking.inspect(|it| it.has_unknown_bytes.set(true));
+        return by_id(table);
+    };
+    join(hash(&likeness.0), put.inside)
 }

@@ -3,7 +3,7 @@
 //! As for `==`, the order in a set or dict does not count, nor whether equal parts are one object. That does count for
 //! an object that holds nothing, since nothing else tells it from another, and in a value that contains itself.
 
-use super::hash::{hash, join};
+use crate::hash::{hash, join};
 
 const TUPLE: u8 = b't';
 const EMPTY_DICT: u8 = b'}';
@@ -26,7 +26,7 @@ struct Node {
 
 /// Gives nothing unless `allback/_pickling.py` could have written it, with just these `tables`.
 /// What follows the pickle says how to import the task, and is left out.
-pub(super) fn digest(pickle: &[u8], tables: &[u64]) -> Option<u64> {
+pub fn digest(pickle: &[u8], tables: &[u64]) -> Option<u64> {
     let rest = pickle.strip_prefix(b"\x80\x05")?;
     let mut reader = Reader { rest, ..Reader::default() };
     let root = reader.read(tables)?;

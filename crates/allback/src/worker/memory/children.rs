@@ -8,9 +8,9 @@ use procfs::process::{Process, StatFlags};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use rustix::time::{ClockId, clock_gettime};
 
-use super::Seat;
 use crate::process::brood::kin;
 use crate::process::memory::{children, joint_memory};
+use crate::run_state::gauges::Seat;
 
 /// Whose a process is, with its descendants.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

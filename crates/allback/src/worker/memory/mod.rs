@@ -4,47 +4,32 @@
 //!  watch     the thread that looks, and follows orders
 //!  threads   which runs have the worker's own memory
 //!  children  which have its child processes
-//!  brake     holding a thread
-//!  will      word for the next process, if the kernel is quicker
 //! ```
+//!
+//! A [brake](crate::run_state::brake) holds a thread, and a [`will`] leaves word for the next process if the kernel is quicker.
 
-mod brake;
 mod children;
 mod threads;
 mod watch;
-mod will;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::process::Command;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, OnceLock};
-use std::thread::{self, Thread};
-use std::time::{Duration, Instant};
-use std::{env, io};
+use std::{env, io, thread};
 
 use allback_protocol::ClusterId;
 use allback_protocol::size::{Killed, Memory};
-use allback_sched::memory::{Lessons, RunId};
-use allback_worker::Worker;
-use parking_lot::Mutex;
+use allback_sched::memory::Lessons;
 use procfs::process::Process;
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::brake::Brake;
 use self::threads::Threads;
-use self::watch::Watch;
-use self::will::Will;
-use super::burst::BurstLock;
+use self::watch::{OWN_BYTES, Watch};
 use super::handlers::Handlers;
 use crate::WorkerOptions;
 use crate::node::Identity;
-
-/// The worker's process may grow by so much for itself. Nothing tells more from what tasks have left behind.
-const OWN_BYTES: u64 = 32 << 20;
-
-/// A bank that does not hear the goodbye in this time will fence the worker instead.
-const GOODBYE: Duration = Duration::from_secs(2);
+use crate::run_state::gauges::Gauges;
+use crate::run_state::will::{self, Will};
 
 /// The variable in which a process that restarts finds its [`Legacy`].
 const LEGACY: &str = "ALLBACK_RESTARTED_WITH";
@@ -66,30 +51,6 @@ struct Legacy {
     lessons: Lessons,
     /// The last run that it stopped, in case its bank has not heard the goodbye.
     stopped: Option<Killed>,
-}
-
-/// What one identity's threads share with its watch.
-#[derive(Default)]
-pub(super) struct Gauges {
-    /// One for each thread.
-    pub bursts: Mutex<Vec<Arc<BurstLock>>>,
-    /// The processes that have been given a run since the last look.
-    pub new_provers: Mutex<BTreeSet<u32>>,
-    watch: OnceLock<Thread>,
-    is_asleep: AtomicBool,
-    restart: tokio::sync::watch::Sender<bool>,
-    /// So many of the machine's kills are old, or were put down to a run.
-    kernel_kills: AtomicU64,
-    will: Mutex<Option<Will>>,
-}
-
-/// Where one run is.
-struct Seat {
-    began: Instant,
-    /// That of its thread, unless it is paused.
-    brake: Option<Arc<Brake>>,
-    /// The child that does its work, if any.
-    process: Option<u32>,
 }
 
 impl Warden {
@@ -177,58 +138,6 @@ impl Warden {
     pub fn bequeath(&self, mut restart: Command) -> Command {
         restart.env(LEGACY, serde_json::json!(self.legacy).to_string());
         restart
-    }
-}
-
-impl Gauges {
-    /// A run starts. Call it with the state locked.
-    #[inline]
-    pub fn note_start(&self) {
-        if self.is_asleep.load(Relaxed) && self.is_asleep.swap(false, Relaxed) {
-            self.watch.get().inspect(|thread| thread.unpark());
-        }
-    }
-
-    /// Whether the kernel has just killed a process for lack of memory, for which no run has answered yet.
-    pub fn has_kernel_killed(&self) -> bool {
-        let kills = will::kernel_kills();
-        self.kernel_kills.fetch_max(kills, Relaxed) < kills
-    }
-
-    /// The first so many `kills` on this machine have hit neither a run nor the worker.
-    fn dismiss_kills(&self, kills: u64) {
-        self.kernel_kills.fetch_max(kills, Relaxed);
-        self.will.lock().iter_mut().for_each(|will| will.survive(kills));
-    }
-
-    /// Returns once only a new process can free the memory.
-    pub async fn must_restart(&self) {
-        _ = self.restart.subscribe().wait_for(|&must| must).await;
-        tracing::warn!("restarting: memory is short, and nothing else frees what tasks have taken");
-    }
-
-    /// Has the identity leave. Returns if its bank has not heard that in time.
-    ///
-    /// Runs that can be held stay held meanwhile. Should the kernel kill the process for the others, the will speaks.
-    pub async fn leave(&self, identity: &Arc<Identity>) {
-        identity.with(|state, _| state.worker.departure().leave());
-        identity.stir();
-        tokio::time::sleep(GOODBYE).await;
-    }
-
-    fn seats(&self, identity: &Identity, worker: &mut Worker) -> BTreeMap<RunId, Seat> {
-        let paused = |began| Seat { began: identity.instant(began), brake: None, process: None };
-        let mut seats = BTreeMap::from_iter(
-            worker.run_memory().run_ids().map(|(run, began)| (run, paused(began))),
-        );
-        for burst in self.bursts.lock().iter().map(|it| it.lock()) {
-            if let Some(seat) =
-                burst.run.as_ref().and_then(|run| seats.get_mut(&worker.run_memory().run_id(run)?))
-            {
-                (seat.brake, seat.process) = (burst.brake.clone(), burst.process);
-            }
-        }
-        seats
     }
 }
 

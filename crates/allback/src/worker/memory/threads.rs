@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use allback_sched::memory::RunId;
 use procfs::process::Process;
 
-use super::Seat;
 use crate::process::memory::whole;
+use crate::run_state::gauges::Seat;
 
 /// A run frees its memory just before it ends. Only what is missing for longer is taken off those that go on.
 const FREEING: Duration = Duration::from_millis(250);

@@ -12,11 +12,14 @@ use tokio::runtime;
 
 use super::children::Children;
 use super::threads::Threads;
-use super::will::kernel_kills;
-use super::{Gauges, OWN_BYTES, Seat};
 use crate::node::Identity;
+use crate::run_state::gauges::{Gauges, Seat};
+use crate::run_state::will::kernel_kills;
 use crate::worker::failure;
 use crate::worker::handlers::Handlers;
+
+/// The worker's process may grow by so much for itself. Nothing tells more from what tasks have left behind.
+pub(super) const OWN_BYTES: u64 = 32 << 20;
 
 /// One core can take about so many bytes of new memory in a second.
 const GROWTH: f64 = 4e9;

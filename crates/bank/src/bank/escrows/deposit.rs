@@ -11,18 +11,15 @@ use allback_protocol::{TableId, WorkerId, codec};
 use super::pen::Pen;
 use super::{Escrow, fail_job, fates};
 use crate::Bank;
-use crate::bank::opening::Opening;
-use crate::bank::task::Task;
-use crate::bank::task_report::{Ending, TaskReport};
+use crate::bank::accounts::opening::Opening;
+use crate::bank::accounts::task_report::{Ending, TaskReport};
+use crate::bank::tasks::task::Task;
+use crate::bank::workers::identities::Identities;
 
 /// Opens an escrow for so many of the children that follow its `understudy`.
-pub(in crate::bank) fn open(
-    bank: &mut Bank,
-    mut understudy: Task,
-    members: Members,
-    opening: &mut Opening,
-) {
-    let Some((putter, tables, pen)) = unwrap(&mut understudy, members.marks, &mut bank.ledger)
+pub(crate) fn open(bank: &mut Bank, mut understudy: Task, members: Members, opening: &mut Opening) {
+    let Some((putter, tables, pen)) =
+        unwrap(&mut understudy, members.marks, &mut bank.ledger, &bank.identities)
     else {
         fail_job(bank, &mut understudy, "a worker has sent a malformed escrow".into());
         return bank.drop_task(understudy);
@@ -53,6 +50,7 @@ fn unwrap(
     task: &mut Task,
     marks: Mark,
     ledger: &mut Ledger,
+    identities: &Identities,
 ) -> Option<(WorkerId, Vec<TableId>, Pen)> {
     let Deposit { putter, unsaved, task: own, tally, counters, results, cancels } =
         codec::decode(&task.payload).ok()?;
@@ -68,7 +66,9 @@ fn unwrap(
     }));
     task.payload = own.payload.into();
 
-    let counts = TaskReport { tally, counters, ..TaskReport::empty(ledger.split(&mut task.job)) };
+    let by_host = identities.by_host([(putter, tally.finished)]);
+    let counts =
+        TaskReport { tally, by_host, counters, ..TaskReport::empty(ledger.split(&mut task.job)) };
     let recipient = match task.scope_mut() {
         Some(scope) => ledger.split(scope),
         None => ledger.split(&mut task.job),

@@ -11,36 +11,50 @@
 //! | **void** | its putter is gone first, or for any other reason | is dropped | runs, and its puts wait |
 //!
 //! To make an open escrow void is always right, so that is the way out of all that is rare. A void escrow is a
-//! [cancelled](super::cancelled) account. Every bank hears of a firm one too, and takes its members out of it.
+//! [cancelled](super::lifecycle::cancelled) account. Every bank hears of a firm one too, and takes its members out of it.
 
 mod deposit;
 mod fates;
 mod members;
 mod pen;
 #[cfg(test)]
-mod stories;
+pub(crate) mod stories;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use allback_credit::{Ledger, Share};
 use allback_protocol::limits::FRONTIER_LEVEL_BYTES;
+use allback_protocol::membership::Removal;
+use allback_protocol::message::Lane;
 use allback_protocol::{AccountId, BankId, EscrowId, JobId, TableId, WorkerId};
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::deposit::open;
-pub(super) use self::fates::{ask_to_void, close, doom, review, revoke};
-pub(super) use self::members::{await_firm, fail_job, shed, tend, why_unknown};
+pub(crate) use self::deposit::open;
+pub(crate) use self::fates::{close, review, revoke};
+pub(crate) use self::members::why_unknown;
 use self::pen::Pen;
-pub(super) use self::pen::pass;
-use super::cancelled::Cancelled;
-use super::directory::Directory;
+use super::accounts::task_report::TaskReport;
 use super::events::Stamp;
-use super::sizes::{MemorySize, SizesByJob};
-use super::task::Task;
+use super::exchange::channel::Channels;
+use super::exchange::directory::Directory;
+use super::exchange::item::Item;
+use super::lifecycle::cancelled::Cancelled;
+use super::queue::queues::Queues;
+use super::queue::sizes::{MemorySize, SizesByJob};
+use super::tasks::task::Task;
+pub(crate) use crate::bank::escrows::fates::await_firm;
+pub(crate) use crate::bank::escrows::fates::fail_job;
+pub(crate) use crate::bank::escrows::fates::pass;
+
+/// All the pens of a bank may hold so much, or else this part of its limit on the frontier.
+const HELD_BYTES: usize = 64 << 20;
+const FRONTIER_PART: usize = 8;
+/// A pen with no more than this part of that is not to blame.
+const SMALL_PART: usize = 256;
 
 /// What a bank knows of escrows, but for which are void.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Escrows {
+pub struct Escrows {
     /// Those of this bank that have no fate yet.
     open: BTreeMap<EscrowId, Box<Escrow>>,
     /// Those of this bank that are firm or void, until their accounts close.
@@ -73,7 +87,7 @@ struct Escrow {
 
 /// Something that may decide the fate of an escrow. Accounts come first, so that a save is seen before a fence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum Subject {
+pub(crate) enum Subject {
     /// A table is saved, freed or given up. An escrow is firm or doomed. A job, scope or escrow is cancelled.
     Account(AccountId),
     /// It is no longer live.
@@ -84,11 +98,11 @@ pub(super) enum Subject {
 
 /// What one bank knows of an escrow of which it holds a share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Fate {
+pub(crate) enum Fate {
     Open,
     Firm,
     Void,
-    /// Its home was written off, so nobody can say. Its job must fail.
+    /// Its home was written off, and no other bank had heard that it was firm. Its job must fail.
     Lost,
 }
 
@@ -107,12 +121,12 @@ impl Escrow {
 }
 
 impl Escrows {
-    pub(super) fn fate(&self, id: EscrowId, cancelled: &Cancelled, directory: &Directory) -> Fate {
+    pub(crate) fn fate(&self, id: EscrowId, cancelled: &Cancelled, directory: &Directory) -> Fate {
         if self.firm.contains(&id) {
             Fate::Firm
         } else if cancelled.contains(&id) {
             Fate::Void
-        } else if directory.is_lost(id.home()) {
+        } else if directory.removal(id.home()) == Some(Removal::WrittenOff) {
             Fate::Lost
         } else {
             Fate::Open
@@ -129,70 +143,79 @@ impl Escrows {
         self.open.len()
     }
 
-    pub(super) fn has_open_of(&self, job: JobId) -> bool {
+    pub(crate) fn has_open_of(&self, job: JobId) -> bool {
         self.sizes.of(job) > 0
     }
 
-    pub(super) fn remembered(&self) -> usize {
+    pub(crate) fn remembered(&self) -> usize {
         let Escrows { open, decided, firm, watchers, changed, sizes, held_bytes, waiters } = self;
         let lists = open.len() + decided.len() + firm.len() + watchers.len() + changed.len();
         lists + waiters.len() + sizes.total() + held_bytes
     }
 
-    pub(super) fn sizes(&self) -> &SizesByJob {
+    pub(crate) fn sizes(&self) -> &SizesByJob {
         &self.sizes
     }
 
     /// Has the escrows that depend on `subject` reviewed.
-    pub(super) fn note_change(&mut self, subject: Subject) {
+    pub(crate) fn note_change(&mut self, subject: Subject) {
         if self.first_watcher(subject).is_some() {
             self.changed.insert(subject);
         }
     }
 
-    pub(super) fn needs_review(&self) -> bool {
+    pub(crate) fn needs_review(&self) -> bool {
         !self.changed.is_empty()
     }
 
-    pub(super) fn note_firm(&mut self, id: EscrowId) {
+    pub(crate) fn note_firm(&mut self, id: EscrowId) {
         self.firm.insert(id);
         self.note_change(Subject::Account(id));
     }
 
     /// The account has closed, whatever it was.
-    pub(super) fn forget(&mut self, account: AccountId) {
+    pub(crate) fn forget(&mut self, account: AccountId) {
         self.firm.remove(&account);
     }
 
     /// The firm escrows of this bank, of which a new bank must hear.
-    pub(super) fn own_firm(&self) -> impl Iterator<Item = EscrowId> {
+    pub(crate) fn own_firm(&self) -> impl Iterator<Item = EscrowId> {
         self.decided.intersection(&self.firm).copied()
     }
 
-    /// Nobody would say when the accounts of a lost bank close, so none of them stays firm.
-    pub(super) fn lose(&mut self, bank: BankId) {
-        self.firm.retain(|id| id.home() != bank);
-        self.note_change(Subject::Bank(bank));
+    pub(crate) fn is_firm(&self, id: EscrowId) -> bool {
+        self.firm.contains(&id)
+    }
+
+    /// Those of this `home` that are known to be firm.
+    pub(crate) fn firm_of(&self, home: BankId) -> impl Iterator<Item = EscrowId> {
+        self.firm.iter().copied().filter(move |id| id.home() == home)
+    }
+
+    /// A lost bank cannot say which of its accounts have closed. The recount has found that only `these` have not.
+    pub(crate) fn keep_firm(&mut self, home: BankId, these: &[EscrowId]) {
+        self.firm.retain(|id| id.home() != home);
+        self.firm.extend(these);
     }
 
     /// The account goes to this bank's successor. Says whether it is an escrow, whose fate that has heard.
-    pub(super) fn hand_over(&mut self, account: AccountId) -> bool {
+    pub(crate) fn hand_over(&mut self, account: AccountId) -> bool {
         self.decided.remove(&account)
     }
 
-    pub(super) fn adopt(&mut self, id: EscrowId) {
+    pub(crate) fn adopt(&mut self, id: EscrowId) {
         self.decided.insert(id);
     }
 
     /// Another share of `job`, if it has an open escrow here.
-    pub(super) fn share_of(&mut self, job: JobId, ledger: &mut Ledger) -> Option<Share> {
+    pub(crate) fn share_of(&mut self, job: JobId, ledger: &mut Ledger) -> Option<Share> {
         let id = self.first_watcher(Subject::Account(job))?;
         let share = &mut self.open.get_mut(&id)?.understudy.job;
         (share.account() == job).then(|| ledger.split(share))
     }
 
     /// Every share in an open escrow, with that and since when.
-    pub(super) fn shares(&self) -> impl Iterator<Item = (EscrowId, &Share, Stamp)> {
+    pub(crate) fn shares(&self) -> impl Iterator<Item = (EscrowId, &Share, Stamp)> {
         self.open.iter().flat_map(|(&id, escrow)| {
             let shares = escrow.understudy.shares().chain(escrow.pen.shares());
             shares.map(move |share| (id, share, escrow.understudy.since))
@@ -200,7 +223,7 @@ impl Escrows {
     }
 
     /// For people: what an open escrow waits for.
-    pub(super) fn describe(&self, id: EscrowId) -> String {
+    pub(crate) fn describe(&self, id: EscrowId) -> String {
         let Some(escrow) = self.open.get(&id) else { return format!("escrow {id}") };
         match (escrow.unsaved.first(), escrow.understudy.escrow()) {
             (Some(table), _) => {
@@ -243,10 +266,40 @@ impl Escrows {
         self.held_bytes -= escrow.pen.bytes();
         Some(escrow)
     }
-}
 
-impl super::Bank {
-    pub(super) fn fate(&self, escrow: EscrowId) -> Fate {
-        self.escrows.fate(escrow, &self.cancelled, &self.directory)
+    /// Has an open escrow made void, unless it can be firm by then.
+    pub(crate) fn doom(&mut self, id: EscrowId) {
+        if let Some(escrow) = self.open.get_mut(&id) {
+            escrow.is_doomed = true;
+            self.watchers.insert((Subject::Account(id), id));
+            self.note_change(Subject::Account(id));
+        }
+    }
+
+    /// Has the home of an escrow [`doom`] it.
+    pub(crate) fn ask_to_void(
+        &mut self,
+        id: EscrowId,
+        directory: &Directory,
+        channels: &mut Channels,
+    ) {
+        match directory.answers_for(id) {
+            true => self.doom(id),
+            false => channels.with(id.home()).push(Lane::Credit, &Item::Doom(id)),
+        }
+    }
+
+    fn hold(&mut self, id: EscrowId, report: TaskReport, ledger: &mut Ledger, queues: &Queues) {
+        let escrow = self.open.get_mut(&id).expect("it was just seen");
+        let before = escrow.pen.bytes();
+        escrow.pen.hold(report, ledger);
+        let (job, bytes) = (escrow.memory_size().0, escrow.pen.bytes());
+        self.sizes.add((job, bytes - before));
+        self.held_bytes += bytes - before;
+        let most =
+            queues.frontier_limit.map_or(HELD_BYTES, |it| HELD_BYTES.min(it / FRONTIER_PART));
+        if self.held_bytes > most && bytes > most / SMALL_PART {
+            self.doom(id);
+        }
     }
 }

@@ -4,20 +4,13 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use allback_credit::{Ledger, Share};
-use allback_protocol::{AccountId, EscrowId};
+use allback_protocol::AccountId;
 use serde::{Deserialize, Serialize};
 
-use super::{Fate, fates, members};
-use crate::Bank;
-use crate::bank::task_report::{Ending, Failure, TaskReport};
+use crate::bank::accounts::task_report::TaskReport;
 
 /// What a report counts for, besides its results. That also bounds how many one entry may have to pass on.
 const REPORT_BYTES: usize = 1024;
-/// All the pens of a bank may hold so much, or else this part of its limit on the frontier.
-const HELD_BYTES: usize = 64 << 20;
-const FRONTIER_PART: usize = 8;
-/// A pen with no more than this part of that is not to blame.
-const SMALL_PART: usize = 256;
 
 /// None of its reports has a share of the escrow, or that could never be paid.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -56,53 +49,5 @@ impl Pen {
 
     pub fn into_reports(self) -> impl Iterator<Item = TaskReport> {
         self.reports.into_iter().chain(self.counts.into_values())
-    }
-}
-
-/// Takes a report through its escrow, if it has one. Gives it back if it is to go on: to the home of its escrow if it
-/// still has that, or else to the home of its job or scope.
-pub(in crate::bank) fn pass(bank: &mut Bank, mut report: TaskReport) -> Option<TaskReport> {
-    let Some(share) = report.escrow.take() else { return Some(report) };
-    let (id, fate) = (share.account(), bank.fate(share.account()));
-    if fate == Fate::Firm {
-        bank.ledger.give_back(share);
-        return Some(report);
-    }
-    // These are true whether or not the run counts.
-    report.split_offers(usize::MAX, &mut bank.ledger).into_iter().for_each(|it| bank.send_home(it));
-    if report.slot_us > 0 {
-        let slot_us = std::mem::take(&mut report.slot_us);
-        let cost = TaskReport { slot_us, ..report.sibling(&mut bank.ledger) };
-        bank.send_home(cost);
-    }
-    match fate {
-        Fate::Void => report.discard(&mut bank.ledger),
-        Fate::Open if !bank.directory.answers_for(id) => {
-            return Some(TaskReport { escrow: Some(share), ..report });
-        }
-        Fate::Open if bank.escrows.open.contains_key(&id) => hold(bank, id, report),
-        // Nobody can say whether it counts.
-        _ => {
-            let failure = Some(Failure { errors: 0, error: members::why_unknown(bank, id) });
-            let warning = report.sibling(&mut bank.ledger);
-            bank.send_home(TaskReport { failure, ending: Some(Ending::Abandoned), ..warning });
-            report.discard(&mut bank.ledger);
-        }
-    }
-    bank.ledger.give_back(share);
-    None
-}
-
-fn hold(bank: &mut Bank, id: EscrowId, report: TaskReport) {
-    let Bank { escrows, ledger, queues, .. } = bank;
-    let escrow = escrows.open.get_mut(&id).expect("it was just seen");
-    let before = escrow.pen.bytes;
-    escrow.pen.hold(report, ledger);
-    let (job, bytes) = (escrow.memory_size().0, escrow.pen.bytes);
-    escrows.sizes.add((job, bytes - before));
-    escrows.held_bytes += bytes - before;
-    let most = queues.frontier_limit.map_or(HELD_BYTES, |it| HELD_BYTES.min(it / FRONTIER_PART));
-    if escrows.held_bytes > most && bytes > most / SMALL_PART {
-        fates::doom(bank, id);
     }
 }

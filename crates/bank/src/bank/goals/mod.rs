@@ -5,151 +5,49 @@
 //! later task with that key. Seen keys never move: a bank is not retired while it is an owner, and a
 //! job fails if one of its owners is written off. `journal/goals.md` has the reasons.
 
+mod routing;
 mod state;
 #[cfg(test)]
 mod stories;
 mod waiting;
 
-use std::collections::BTreeSet;
-
 use allback_protocol::goal::GoalKey;
-use allback_protocol::limits::Limit;
-use allback_protocol::mark::Mark;
-use allback_protocol::membership::Removal;
-use allback_protocol::message::Lane;
-use allback_protocol::task::Place;
 use allback_protocol::{BankId, JobId};
 
-pub(super) use self::state::Goals;
-pub(super) use self::waiting::JobGoals;
-use super::channel::Item;
-use super::deferred::Budget;
-use super::job_part::Has;
-use super::task::Task;
-use super::task_report::TaskReport;
-use super::{Bank, marks};
+pub(crate) use self::state::Goals;
+pub(crate) use self::waiting::JobGoals;
+use super::accounts::jobs::Jobs;
+use super::exchange::channel::Channels;
+use super::exchange::directory::Directory;
+use super::exchange::item::Item;
+use super::tasks::job_part::JobParts;
 
-impl Bank {
-    /// Takes a new goal out of its spawner's scope, and sends it to the owner of its key.
-    ///
-    /// If it stayed in the scope, cancelling that would drop it, and its seen key would keep everyone
-    /// else from spawning it.
-    pub(super) fn place_goal(&mut self, key: GoalKey, mut task: Task) {
-        task.leave_scope().into_iter().for_each(|share| self.ledger.give_back(share));
-        self.route_goal(key, task);
+impl Goals {
+    /// The job's account has closed, so none of its goals can come any more. Says whether it had any.
+    pub(crate) fn close(&mut self, job: JobId, parts: &mut JobParts) -> bool {
+        self.forget(job);
+        parts.get(job).is_some()
+            && !parts.change(job, |part| std::mem::take(&mut part.goals.owners)).is_empty()
     }
+}
 
-    /// Only its job's home is ever sent a goal that it does not own.
-    pub(super) fn receive_goal(&mut self, key: GoalKey, task: Task) {
-        if self.directory.answers_for(task.job()) {
-            self.route_goal(key, task);
-        } else {
-            self.parts.change(task.job(), |it| it.goals.push(key, task));
-        }
-    }
-
-    fn route_goal(&mut self, key: GoalKey, mut task: Task) {
-        if self.cancelled.contains(&task.job()) {
-            return self.drop_task(task);
-        }
-        match self.goal_owner(task.job(), key) {
-            Some(owner) if owner == self.id => {
-                self.parts.change(task.job(), |it| it.goals.push(key, task))
-            }
-            None if self.directory.answers_for(task.job()) => {
-                let error = "a clean-up task spawned a goal, but is in no job".into();
-                let share = self.ledger.split(&mut task.job);
-                self.send_home(TaskReport::failing(share, error));
-                self.drop_task(task);
-            }
-            owner => {
-                let to = owner.unwrap_or(task.job().home());
-                let item = self.early_payloads.make_lean(to, Item::Goal(key, task));
-                self.channels.with(to).push(Lane::Work, &item);
-            }
-        }
-    }
-
+impl JobParts {
     /// The bank that owns a key. Another bank than the job's home may not have heard yet, and must then go
     /// through that. The home knows it for every job but one of clean-up tasks.
-    pub(super) fn goal_owner(&mut self, job: JobId, key: GoalKey) -> Option<BankId> {
-        let owner = |bank: &Bank| bank.parts.get(job)?.goals.owner(key);
+    pub(crate) fn goal_owner(
+        &mut self,
+        job: JobId,
+        key: GoalKey,
+        jobs: &Jobs,
+        directory: &Directory,
+        channels: &mut Channels,
+    ) -> Option<BankId> {
+        let owner = |parts: &JobParts| parts.get(job)?.goals.owner(key);
         owner(self).or_else(|| {
-            let owners = self.jobs.contains(job).then(|| self.directory.choose_owners())?;
-            self.broadcast(&Item::Owners(job, owners.clone()));
-            self.parts.change(job, |part| part.goals.owners = owners);
+            let owners = jobs.contains(job).then(|| directory.choose_owners())?;
+            channels.broadcast(&Item::Owners(job, owners.clone()), directory);
+            self.change(job, |part| part.goals.owners = owners);
             owner(self)
         })
-    }
-
-    /// Accepts those of the waiting goals whose keys have not been seen, as far as one entry may.
-    pub(super) fn sift_goals(&mut self, budget: &mut Budget) {
-        let jobs = self.parts.jobs_with(Has::GoalsToLookUp);
-        let (most, (_, most_lookups)) = (budget.left(), self.lookups());
-        // The limit on lookups is for the whole entry.
-        budget.spend(most, 0);
-        for &job in &jobs {
-            if self.cancelled.contains(&job)
-                || self.removal(job.home()) == Some(Removal::WrittenOff)
-            {
-                let goals = self.parts.change(job, |it| it.goals.take(most.div_ceil(jobs.len())));
-                goals.into_iter().flatten().for_each(|(_, task)| self.drop_task(task));
-            } else {
-                let most = most.min(most_lookups as usize).div_ceil(jobs.len());
-                let goals = self.parts.change(job, |part| part.goals.take(most));
-                let mut duplicates = None;
-                for (mut task, is_new) in self.goals.look_up(job, goals) {
-                    if !is_new {
-                        let none = || marks::report(self.ledger.split(&mut task.job), Mark::ZERO);
-                        duplicates.get_or_insert_with(none).marks -= task.mark;
-                    }
-                    if is_new { self.accept_goal(task) } else { task.discard(&mut self.ledger) }
-                }
-                duplicates.into_iter().for_each(|report| self.send_home(report));
-            }
-        }
-    }
-
-    /// How many keys have ever been looked up, and how many one entry may.
-    pub(crate) fn lookups(&self) -> (u64, u32) {
-        let (made, limit) = self.goals.lookups(&self.rules);
-        (made + self.lemmas.lookups(), limit)
-    }
-
-    fn accept_goal(&mut self, mut task: Task) {
-        if self.goals.is_over_limit(task.job(), &self.rules) {
-            let failure = TaskReport::over_limit(&mut task, Limit::Goals, &mut self.ledger);
-            self.send_home(failure);
-            return self.drop_task(task);
-        }
-        self.place_here(Place::Anywhere, task);
-    }
-
-    /// The job's account has closed, so none of its goals can come any more. Says whether it had any.
-    pub(super) fn forget_goals(&mut self, job: JobId) -> bool {
-        self.goals.forget(job);
-        self.parts.get(job).is_some()
-            && !self.parts.change(job, |part| std::mem::take(&mut part.goals.owners)).is_empty()
-    }
-
-    /// Fails the jobs of this home that had seen keys at a lost bank, since their goals could count twice. Forgets
-    /// the keys of jobs whose home is lost, since nobody will say that those have ended.
-    pub(super) fn lose_seen_keys(&mut self) {
-        // Its jobs are on their way to the first bank, which does this once they have arrived.
-        if self.has_parted_with_tables() {
-            return;
-        }
-        // Goals can arrive before the list of owners.
-        for job in BTreeSet::from_iter(self.goals.jobs().chain(self.parts.jobs_with(Has::Owners))) {
-            let owners = self.parts.get(job).map_or(&[][..], |part| &part.goals.owners);
-            if self.removal(job.home()) == Some(Removal::WrittenOff) {
-                self.forget_goals(job);
-            } else if let Some(lost) = owners.iter().find(|&&it| self.directory.is_lost(it)) {
-                let reason = format!(
-                    "the keys of its goals were lost with bank {lost}, which was written off"
-                );
-                super::rewind::lose(self, job, reason);
-            }
-        }
     }
 }

@@ -6,10 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use super::waiting::Goal;
 use crate::Rules;
-use crate::bank::blobs::Blobs;
 use crate::bank::index::Index;
-use crate::bank::parts::Parts;
-use crate::bank::task::Task;
+use crate::bank::storage::blobs::Blobs;
+use crate::bank::storage::parts::Parts;
+use crate::bank::tasks::task::Task;
 
 /// A job is modest if so many of its size would be within the limit on seen keys.
 const MODEST_JOBS: u64 = 4000;
@@ -20,7 +20,7 @@ const MOST_OWN_BLOBS: usize = 24_000;
 const SHARED_BLOB_BYTES: usize = 4 << 20;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(in crate::bank) struct Goals {
+pub(crate) struct Goals {
     seen_keys: Index<()>,
     /// The older seen keys. Only running jobs have any, so those seldom need to share blobs.
     runs: Parts,

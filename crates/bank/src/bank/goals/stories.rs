@@ -1,14 +1,17 @@
 //! What takes more goals than the simulator's jobs have.
 
-use allback_protocol::WorkerId;
-use allback_protocol::message::BankInfo;
+use allback_protocol::goal::GoalKey;
+use allback_protocol::limits::Limit;
+use allback_protocol::membership::Removal;
+use allback_protocol::message::{BankInfo, Lane};
 use allback_protocol::status::Verdict;
-use allback_protocol::task::Kind;
+use allback_protocol::task::{Kind, Place};
+use allback_protocol::{BankId, WorkerId};
 
-use super::*;
 use crate::Rules;
-use crate::bank::jobs::FirstTask;
-use crate::bank::task::Task;
+use crate::bank::Bank;
+use crate::bank::accounts::jobs::FirstTask;
+use crate::bank::tasks::task::Task;
 
 const OTHER: BankId = BankId(1);
 const CLIENT: WorkerId = WorkerId { bank: BankId::FIRST, serial: 0 };
@@ -34,6 +37,7 @@ fn start(bank: &mut Bank, name: &str) -> Task {
         likeness: None,
         keeps_lemmas: false,
         extra_slots: None,
+        has_first_program: true,
         parks: false,
         call: None,
     };

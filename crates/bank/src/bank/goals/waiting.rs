@@ -7,12 +7,12 @@ use allback_protocol::BankId;
 use allback_protocol::goal::GoalKey;
 use serde::{Deserialize, Serialize};
 
-use crate::bank::task::Task;
+use crate::bank::tasks::task::Task;
 
 pub(super) type Goal = (GoalKey, Task);
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(in crate::bank) struct JobGoals {
+pub(crate) struct JobGoals {
     /// The banks among which its keys are divided, if known. Its home decides, and tells the rest.
     pub owners: Vec<BankId>,
     /// By priority and depth, as tasks run. If lookups are what limits a search, taking the oldest first

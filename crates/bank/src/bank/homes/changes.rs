@@ -12,10 +12,10 @@ use serde::{Deserialize, Serialize};
 const ENTRIES: u32 = 4096;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(in crate::bank) struct Changes(BTreeMap<u32, u64>);
+pub(crate) struct Changes(BTreeMap<u32, u64>);
 
 #[derive(Serialize)]
-pub(in crate::bank) enum Subject<'a> {
+pub(crate) enum Subject<'a> {
     Pin(&'a str),
     Program(JobId),
 }

@@ -14,7 +14,7 @@ const KEPT_FOR: u64 = 4096;
 /// Oldest first.
 #[derive(Debug, Default, Serialize, Deserialize)]
 #[serde(transparent)]
-pub(in crate::bank) struct Deleted(VecDeque<Deletion>);
+pub(crate) struct Deleted(VecDeque<Deletion>);
 
 /// The call that had started a job, its id, its name's shelf, and its place in the count of this bank's deletions.
 #[derive(Debug, Serialize, Deserialize)]

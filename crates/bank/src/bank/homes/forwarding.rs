@@ -4,41 +4,21 @@ use allback_credit::Share;
 use allback_protocol::commit::{Refusal, Reply, Request};
 use allback_protocol::limits::MAX_REQUESTS;
 use allback_protocol::message::Lane;
+use allback_protocol::names::{Matter, Name};
 use allback_protocol::{BankId, WorkerId, resumption};
-use serde::{Deserialize, Serialize};
 
+use super::envelope::{Envelope, Forwarded};
 use crate::Bank;
-use crate::bank::channel::Item;
-use crate::bank::remote_call::{Purpose, RemoteCall};
+use crate::bank::exchange::item::Item;
+use crate::bank::exchange::remote_call::RemoteCall;
+use crate::bank::lifecycle::rewind;
+use crate::bank::tables::TablesView;
 
 /// While so much waits to go to a bank, no request is added to it. Clients could fill this one's memory otherwise.
 const MAX_UNTAKEN_BYTES: usize = 256 << 20;
 
-/// What a [`Request::Forward`] says beside its request.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(in crate::bank) struct Envelope {
-    pub home: BankId,
-    pub made_by: u64,
-    pub call: u64,
-}
-
-/// A request on its way to the home of its job or pin.
-#[derive(Debug, Serialize, Deserialize)]
-pub(in crate::bank) struct Forwarded {
-    client: WorkerId,
-    envelope: Envelope,
-    request: Request,
-    pub tables: Vec<Share>,
-}
-
-impl Envelope {
-    pub fn purpose(self) -> Purpose {
-        Purpose::Request(self.home, self.call)
-    }
-}
-
 /// Serves a client's request about a job or pin here, or sends it on, or gives the reply that has come for it.
-pub(in crate::bank) fn ask_home(
+pub(crate) fn ask_home(
     bank: &mut Bank,
     client: WorkerId,
     envelope: Envelope,
@@ -52,29 +32,37 @@ pub(in crate::bank) fn ask_home(
         let is_full = calls.len() >= 4 * MAX_REQUESTS
             || bank.channels.untaken_bytes(home) > MAX_UNTAKEN_BYTES;
         // The client looks for the home anew, after a pause.
-        if home != bank.id && (is_full || !bank.knows(home)) {
+        if home != bank.id && (is_full || bank.directory.get(home).is_none()) {
             return Err(Refusal::Elsewhere(BankId::FIRST));
         }
-        let tables = split_tables(bank, client, &request)?;
+        let tables = split_tables(&mut TablesView!(bank), client, &request)?;
         let forwarded = Forwarded { client, envelope, request, tables };
         if home != bank.id {
             bank.identities.committing(client).remote_calls.begin(purpose);
             let call = RemoteCall::Request(forwarded.into());
             bank.channels.with(home).push(Lane::Work, &Item::RemoteCall(call));
             return Ok(Reply::Later);
+        } else if rewind::changes_stand_in(&bank.jobs, &forwarded.request) {
+            bank.identities.committing(client).remote_calls.begin(purpose);
+            answer(bank, forwarded);
+            return Ok(Reply::Later);
         }
         serve(bank, forwarded)
     };
-    tables.into_iter().for_each(|share| _ = bank.hand_out(client, share));
+    tables.into_iter().for_each(|share| _ = TablesView!(bank).hand_out(client, share));
     Ok(reply)
 }
 
-/// Serves a request that has come from another bank.
-pub(in crate::bank) fn answer(bank: &mut Bank, forwarded: Forwarded) {
+/// Serves a request, and sends the reply through a channel. That to a change of a stand-in follows it to the first bank.
+pub(crate) fn answer(bank: &mut Bank, forwarded: Forwarded) {
     let (client, purpose) = (forwarded.client, forwarded.envelope.purpose());
+    let (next, lane) = match rewind::changes_stand_in(&bank.jobs, &forwarded.request) {
+        true => (BankId::FIRST, Lane::Credit),
+        false => (client.bank, Lane::Work),
+    };
     let (reply, tables) = serve(bank, forwarded);
     let call = RemoteCall::Reply(client, purpose, reply, tables);
-    bank.channels.with(client.bank).push(Lane::Work, &Item::RemoteCall(call));
+    bank.channels.with(next).push(lane, &Item::RemoteCall(call));
 }
 
 fn serve(bank: &mut Bank, forwarded: Forwarded) -> (Reply, Vec<Share>) {
@@ -90,7 +78,7 @@ fn serve(bank: &mut Bank, forwarded: Forwarded) -> (Reply, Vec<Share>) {
 }
 
 fn split_tables(
-    bank: &mut Bank,
+    bank: &mut TablesView,
     client: WorkerId,
     request: &Request,
 ) -> Result<Vec<Share>, Refusal> {
@@ -111,4 +99,17 @@ fn split_tables(
         return Err(Refusal::NoSuchTable);
     }
     named.iter().map(|&table| bank.split_handle(client, table)).collect()
+}
+
+/// Refuses a matter that another bank answers for. This one would say that a job does not exist, or start it twice.
+pub fn check(bank: &Bank, matter: Matter) -> Result<(), Refusal> {
+    let home = match matter {
+        _ if bank.removals.has_parted_with_tables() => BankId::FIRST,
+        Matter::Name(Name::Job(name)) if bank.jobs.named(&name).is_some() => bank.id,
+        Matter::Name(Name::Pin(name)) if bank.pins.contains(&name) => bank.id,
+        Matter::Name(name) => bank.directory.successor(bank.names.home(&name)),
+        Matter::Jobs(home) if bank.directory.get(home).is_some() => home,
+        Matter::Jobs(_) => BankId::FIRST,
+    };
+    if home == bank.id { Ok(()) } else { Err(Refusal::Elsewhere(home)) }
 }

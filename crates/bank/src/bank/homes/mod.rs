@@ -7,72 +7,72 @@
 //! A bank that drains gives back all of its shelves, and answers only for the names that it has. If it took new jobs,
 //! it might never be rid of those that cannot move. `journal/homes.md` has the reasons.
 
-pub(super) mod changes;
-pub(super) mod deleted;
-pub(super) mod forwarding;
+pub(crate) mod changes;
+pub(crate) mod deleted;
+pub(crate) mod envelope;
+pub(crate) mod forwarding;
 mod names;
 #[cfg(test)]
 mod stories;
 
 use allback_protocol::commit::Refusal;
 use allback_protocol::message::Lane;
-use allback_protocol::names::{Matter, Name};
 use allback_protocol::{BankId, JobId};
 
+pub use self::forwarding::check;
 pub(crate) use self::names::{Names, NamesMessage};
-use super::Bank;
-use super::channel::Item;
-
-/// Refuses a matter that another bank answers for. This one would say that a job does not exist, or start it twice.
-pub(crate) fn check(bank: &Bank, matter: Matter) -> Result<(), Refusal> {
-    let home = match matter {
-        _ if bank.has_parted_with_tables() => BankId::FIRST,
-        Matter::Name(Name::Job(name)) if bank.jobs.named(&name).is_some() => bank.id,
-        Matter::Name(Name::Pin(name)) if bank.pins.contains(&name) => bank.id,
-        Matter::Name(name) => bank.directory.successor(bank.names.home(&name)),
-        Matter::Jobs(home) if bank.knows(home) => home,
-        Matter::Jobs(_) => BankId::FIRST,
-    };
-    if home == bank.id { Ok(()) } else { Err(Refusal::Elsewhere(home)) }
-}
+use super::accounts::jobs::Jobs;
+use super::exchange::channel::Channels;
+use super::exchange::directory::Directory;
+use super::exchange::item::Item;
+use super::removal::Removals;
 
 /// Why the bank that answers for a job does not have it.
-pub(crate) fn why_missing(bank: &Bank, job: JobId) -> Refusal {
-    match bank.directory.is_lost(job.home()) {
+pub(crate) fn why_missing(directory: &Directory, job: JobId) -> Refusal {
+    match directory.is_lost(job.home()) {
         true => Refusal::Lost(job.home()),
         false => Refusal::NoSuchJob,
     }
 }
 
-/// Sends shelves to where they belong, and tells the first bank what it has yet to hear of names.
-pub(super) fn tend(bank: &mut Bank) {
-    // Nothing may follow a retiring bank's last word.
-    if !bank.has_parted_with_tables() {
-        for (to, message) in bank.names.tend(bank.id, &bank.directory) {
-            // A bank that drains deletes jobs whose shelves it has given back already.
-            let drains = bank.removal(bank.id).is_some();
-            let leaves = |shelf| match &message {
-                _ if drains => bank.names.keeper(shelf) == to,
-                NamesMessage::Shelves(shelves) => shelves.binary_search(&shelf).is_ok(),
-                _ => false,
-            };
-            if let Some(deletions) = bank.jobs.deleted.take(leaves) {
-                bank.channels.with(to).push(Lane::Credit, &Item::Deleted(deletions));
+impl Names {
+    /// Sends shelves to where they belong, and tells the first bank what it has yet to hear of names.
+    pub(crate) fn send_shelves(
+        &mut self,
+        own: BankId,
+        jobs: &mut Jobs,
+        directory: &Directory,
+        removals: &Removals,
+        channels: &mut Channels,
+    ) {
+        // Nothing may follow a retiring bank's last word.
+        if !removals.has_parted_with_tables() {
+            for (to, message) in self.tend(own, directory) {
+                // A bank that drains deletes jobs whose shelves it has given back already.
+                let drains = directory.removal(own).is_some();
+                let leaves = |shelf| match &message {
+                    _ if drains => self.keeper(shelf) == to,
+                    NamesMessage::Shelves(shelves) => shelves.binary_search(&shelf).is_ok(),
+                    _ => false,
+                };
+                if let Some(deletions) = jobs.deleted.take(leaves) {
+                    channels.with(to).push(Lane::Credit, &Item::Deleted(deletions));
+                }
+                if (drains || matches!(message, NamesMessage::Shelves(_)))
+                    && let Some(forgotten) = jobs.forgotten.clone().if_any()
+                {
+                    channels.with(to).push(Lane::Credit, &Item::Forgotten(forgotten));
+                }
+                channels.with(to).push(Lane::Credit, &Item::Names(message));
             }
-            if (drains || matches!(message, NamesMessage::Shelves(_)))
-                && let Some(forgotten) = bank.jobs.forgotten.clone().if_any()
-            {
-                bank.channels.with(to).push(Lane::Credit, &Item::Forgotten(forgotten));
-            }
-            bank.channels.with(to).push(Lane::Credit, &Item::Names(message));
         }
     }
-}
 
-/// Tells the first bank of the names that this entry has taken. Their callers wait for that.
-pub(super) fn announce(bank: &mut Bank) {
-    if let Some(message) = bank.names.take_new(&bank.directory) {
-        bank.channels.with(BankId::FIRST).push(Lane::Credit, &Item::Names(message));
-        bank.channels.is_credit_urgent = true;
+    /// Tells the first bank of the names that this entry has taken. Their callers wait for that.
+    pub(crate) fn announce(&mut self, directory: &Directory, channels: &mut Channels) {
+        if let Some(message) = self.take_new(directory) {
+            channels.with(BankId::FIRST).push(Lane::Credit, &Item::Names(message));
+            channels.is_credit_urgent = true;
+        }
     }
 }

@@ -8,13 +8,13 @@ use allback_protocol::commit::Refusal;
 use allback_protocol::names::{Name, Shelf};
 use serde::{Deserialize, Serialize};
 
-use crate::bank::directory::Directory;
+use crate::bank::exchange::directory::Directory;
 
 /// One entry tells the first bank of at most so many names.
 const MOST_TOLD: usize = 8192;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Names {
+pub struct Names {
     /// The shelves that are not at the first bank. That one lists them all, and any other only its own.
     lent: BTreeMap<Shelf, BankId>,
     /// How many names are on each shelf that has any, here or `abroad`. Only the first bank can say where those
@@ -65,12 +65,12 @@ impl Names {
     }
 
     /// A job or pin has been made at this bank, which is `own`.
-    pub(in crate::bank) fn add(&mut self, own: BankId, name: Name) {
+    pub(crate) fn add(&mut self, own: BankId, name: Name) {
         *self.used.entry(name.shelf()).or_default() += 1;
         self.note(own, name, true);
     }
 
-    pub(in crate::bank) fn remove(&mut self, own: BankId, name: Name) {
+    pub(crate) fn remove(&mut self, own: BankId, name: Name) {
         self.count_out(own, name.shelf());
         self.note(own, name, false);
     }
@@ -82,7 +82,7 @@ impl Names {
     }
 
     /// Stops saying that a name was lost.
-    pub(in crate::bank) fn forget_loss(&mut self, name: &Name) {
+    pub(crate) fn forget_loss(&mut self, name: &Name) {
         if self.abroad.remove(name).is_some() {
             self.count_out(BankId::FIRST, name.shelf());
         }
@@ -148,7 +148,7 @@ impl Names {
         messages
     }
 
-    pub(in crate::bank) fn handle(&mut self, own: BankId, from: BankId, message: NamesMessage) {
+    pub(crate) fn handle(&mut self, own: BankId, from: BankId, message: NamesMessage) {
         match message {
             NamesMessage::Shelves(shelves) => {
                 self.set_keeper(&shelves, own);
@@ -169,7 +169,7 @@ impl Names {
     }
 
     /// At the first bank: takes back the shelves of a bank whose removal is complete.
-    pub(in crate::bank) fn inherit(&mut self, bank: BankId, is_loss: bool) {
+    pub(crate) fn inherit(&mut self, bank: BankId, is_loss: bool) {
         let shelves = Vec::from_iter(self.lent.extract_if(.., |_, keeper| *keeper == bank));
         if is_loss {
             self.orphaned.extend(shelves);
@@ -182,7 +182,7 @@ impl Names {
     }
 
     /// How much it keeps for names that are in use, or were until lately.
-    pub(in crate::bank) fn remembered(&self, directory: &Directory) -> usize {
+    pub(crate) fn remembered(&self, directory: &Directory) -> usize {
         let lost = self.abroad.values().filter(|&&bank| directory.is_lost(bank));
         self.used.values().sum::<u32>() as usize - lost.count() + self.untold.len()
     }

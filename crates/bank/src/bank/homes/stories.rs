@@ -7,6 +7,7 @@ use allback_protocol::names::Shelf;
 use allback_protocol::task::Kind;
 use allback_protocol::{BankId, JobId, WorkerId, codec};
 
+use crate::bank::tables::TablesView;
 use crate::command::Command;
 use crate::{Bank, Rules};
 
@@ -82,7 +83,8 @@ impl TwoBanks {
     fn ask(&mut self, request: Request) -> Reply {
         let home = self.home(&request);
         apply(home, Command::Clock { unix_ms: 0 });
-        let table = matches!(request, Request::Pin { .. }).then(|| home.open_table(None));
+        let table =
+            matches!(request, Request::Pin { .. }).then(|| TablesView!(home).open_table(None));
         let (client, mut shares) = (WorkerId::reader(home.id), Vec::from_iter(table));
         let (reply, _) = home.serve_at_home(client, request, u64::MAX, &mut shares).unwrap();
         apply(home, Command::Clock { unix_ms: 0 });

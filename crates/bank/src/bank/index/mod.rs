@@ -15,8 +15,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use self::run::{KeyRun, Value};
-use super::largest::Largest;
-use super::parts::{Part, PartId, Parts};
+use super::queue::largest::Largest;
+use super::storage::parts::{Part, PartId, Parts};
 
 const BITS_PER_LEVEL: u32 = 2;
 const FAN_OUT: usize = 1 << BITS_PER_LEVEL;
@@ -27,7 +27,7 @@ const LEVELS: usize = 12;
 const RECENT_RUNS: usize = 10;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct Index<V> {
+pub(crate) struct Index<V> {
     by_job: BTreeMap<JobId, Trie<V>>,
     len: u64,
     /// How many are in no run yet.

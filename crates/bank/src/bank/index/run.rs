@@ -8,7 +8,7 @@ use std::marker::PhantomData;
 
 use allback_protocol::goal::GoalKey;
 
-use crate::bank::parts::Part;
+use crate::bank::storage::parts::Part;
 
 const KEY_BYTES: usize = 16;
 const WORD_BYTES: usize = 8;
@@ -18,7 +18,7 @@ const KEYS_PER_WORD: usize = 5;
 const MOST_GUESSES: u32 = 12;
 
 /// What is kept with each key.
-pub(in crate::bank) trait Value: Copy + Default {
+pub(crate) trait Value: Copy + Default {
     const BYTES: usize;
     fn write(self, bytes: &mut Vec<u8>);
     fn read(bytes: &[u8]) -> Self;

@@ -7,61 +7,36 @@
 //! Its accounts stand still meanwhile, so that must not depend on a third bank. Until the first account
 //! leaves, it can call the hand-over off. And none leaves before the third banks have all that it sent them.
 
-use allback_catalog::{Change, Record};
-use allback_credit::{Books, Credit, Share};
+use allback_catalog::{Catalog, Change};
 use allback_protocol::limits::MAX_PAYLOAD_BYTES;
 use allback_protocol::membership::Removal;
 use allback_protocol::message::Lane;
 use allback_protocol::tables::DiskId;
 use allback_protocol::task::Place;
 use allback_protocol::{BankId, JobId, TableId};
-use serde::{Deserialize, Serialize};
 
+use super::message::TransferredAccount;
 use super::stages::Stage;
-use super::{RemovalMessage, Removals, bequest};
+use super::{RemovalMessage, Removals, bequeath};
 use crate::Bank;
-use crate::bank::channel::{Channels, Item};
-use crate::bank::contents::Contents;
-use crate::bank::deferred::Budget;
-use crate::bank::directory::Directory;
+use crate::bank::accounts::scopes::Moving;
+use crate::bank::budget::Budget;
 use crate::bank::escrows::Subject;
-use crate::bank::job_part::JobParts;
-use crate::bank::scopes::Moving;
+use crate::bank::exchange::channel::Channels;
+use crate::bank::exchange::directory::Directory;
+use crate::bank::exchange::item::Item;
+use crate::bank::queue::queues::Queues;
+use crate::bank::settings;
+use crate::bank::settings::SettingsView;
+use crate::bank::shared::ScopesView;
+use crate::bank::tables::contents::Contents;
+use crate::bank::tasks::job_part::JobParts;
 
 /// Sending an account takes about as long as sending this many tasks.
 const TRANSFER_UNITS: usize = 4;
 /// With this much on its way to the successor, the bank waits. All that is on its disk might not fit in its
 /// memory.
 const MAX_UNTAKEN_BYTES: usize = 32 << 20;
-
-/// All that a retiring bank keeps for one account. It travels whole, so that if the bank is lost half
-/// way, each account has either moved or not.
-#[derive(Debug, Serialize, Deserialize)]
-pub(in crate::bank) struct TransferredAccount {
-    books: Books,
-    record: Option<Record>,
-    contents: Option<Contents>,
-    scope: Option<Moving>,
-    #[serde(default)]
-    job: Option<bequest::Record>,
-    #[serde(default)]
-    is_escrow: bool,
-}
-
-impl TransferredAccount {
-    pub fn credit_held(&self) -> Vec<Credit> {
-        self.shares().map(Share::credit).collect()
-    }
-
-    fn shares(&self) -> impl Iterator<Item = &Share> {
-        let contained = self.contents.iter().flat_map(Contents::shares);
-        contained.chain(self.scope.iter().flat_map(Moving::shares)).chain(self.books.pledges())
-    }
-
-    pub fn credit_out(&self) -> Vec<Credit> {
-        self.books.credit_out().collect()
-    }
-}
 
 impl Removals {
     /// At the first bank: whether nothing in the state keeps `bank` from handing over. One does so at a
@@ -81,7 +56,7 @@ impl Removals {
             && self.departure.may_call_off(directory.membership().hand_overs)
     }
 
-    pub(in crate::bank) fn call_off(&mut self, directory: &Directory, channels: &mut Channels) {
+    pub(crate) fn call_off(&mut self, directory: &Directory, channels: &mut Channels) {
         if self.may_call_off(directory) {
             self.departure.call_off(directory.membership().hand_overs);
             channels.with(BankId::FIRST).push(Lane::Credit, &RemovalMessage::CalledOff.into());
@@ -110,6 +85,12 @@ impl Removals {
     pub(super) fn can_end_retirement(&self) -> bool {
         !self.recount.is_on() && self.retirees.at(Stage::Finished).next().is_some()
     }
+
+    /// Whether its catalog is on its way to the first bank, or has arrived.
+    pub fn has_parted_with_tables(&self) -> bool {
+        let departure = &self.departure;
+        departure.is_transferring() || departure.stage() >= Stage::Transferred
+    }
 }
 
 impl Bank {
@@ -120,7 +101,7 @@ impl Bank {
             return;
         }
         for bank in Vec::from_iter(self.removals.retirees.at(Stage::Finished)) {
-            if self.removal(bank) == Some(Removal::HandingOver) {
+            if self.directory.removal(bank) == Some(Removal::HandingOver) {
                 if !self.bear_for(bank) {
                     return;
                 }
@@ -131,30 +112,24 @@ impl Bank {
     }
 
     /// This step holds up the bank's accounts, so the leader has looked that it can be completed.
-    pub(in crate::bank) fn let_hand_over(&mut self, bank: BankId) {
+    pub(crate) fn let_hand_over(&mut self, bank: BankId) {
         if self.removals.may_hand_over(bank, &self.parts, &self.directory) {
             self.removals.retirees.remove(Stage::Vacated, bank);
             self.decide(&[bank], Removal::HandingOver);
         }
     }
 
-    /// Whether its catalog is on its way to the first bank, or has arrived.
-    pub(crate) fn has_parted_with_tables(&self) -> bool {
-        let departure = &self.removals.departure;
-        departure.is_transferring() || departure.stage() >= Stage::Transferred
-    }
-
     /// At the first bank: has a bank that has called off its hand-over wait for another turn.
     pub(super) fn take_back_turn(&mut self, bank: BankId) {
-        if self.removal(bank) == Some(Removal::HandingOver) {
+        if self.directory.removal(bank) == Some(Removal::HandingOver) {
             self.removals.retirees.add(Stage::Vacated, bank);
             self.decide(&[bank], Removal::Draining);
         }
     }
 
     /// Goes on with this bank's own retirement, as far as it can. Its accounts must have been settled.
-    pub(in crate::bank) fn retire_self(&mut self) {
-        while self.removal(self.id).is_some()
+    pub(crate) fn retire_self(&mut self) {
+        while self.directory.removal(self.id).is_some()
             && let Some(stage) = self.take_next_step()
         {
             self.removals.departure.advance(stage);
@@ -184,7 +159,7 @@ impl Bank {
     /// Whether it is this bank's turn, nothing more can come, and something is left to send.
     pub(super) fn is_handing_over(&self) -> bool {
         let departure = &self.removals.departure;
-        self.removal(self.id) == Some(Removal::HandingOver)
+        self.directory.removal(self.id) == Some(Removal::HandingOver)
             && !self.removals.recount.is_on()
             && self.channels.untaken_bytes(BankId::FIRST) <= MAX_UNTAKEN_BYTES
             && departure.may_transfer(
@@ -197,7 +172,7 @@ impl Bank {
     }
 
     /// A running job that has its graph here, its load, an embargo, or seen keys. This bank stays for as long.
-    pub(crate) fn job_that_cannot_move(&self) -> Option<JobId> {
+    pub fn job_that_cannot_move(&self) -> Option<JobId> {
         let graphs = self.parts.iter().filter(|(_, part)| part.graph.is_some());
         let lemmas =
             self.lemmas.disk_sizes().map(|(job, _)| job).filter(|&job| self.jobs.is_open(job));
@@ -210,7 +185,7 @@ impl Bank {
     fn hand_over(&mut self) -> bool {
         let mut budget = self.budget();
         if !self.removals.departure.is_transferring() {
-            self.send_tasks_away(&mut budget);
+            send_tasks_away(&self.queues, &mut self.parts, &mut self.channels, &mut budget);
             self.seal(Lane::Credit);
             // No task follows the accounts. One that still waits, in whichever queue, would end with this bank.
             if budget.is_spent()
@@ -231,10 +206,10 @@ impl Bank {
             });
             let back = back.map(|(&table, &version)| (table, version)).collect();
             self.tell_first_bank(RemovalMessage::TablesBack(back));
-            crate::bank::settings::bequeath(self);
+            settings::bequeath(&mut SettingsView!(self));
             self.removals.departure.begin_transfer(std::mem::take(&mut self.catalog));
         }
-        if !bequest::send(self, &mut budget) {
+        if !bequeath::send(self, &mut budget) {
             return false;
         }
         while !budget.is_spent() {
@@ -244,7 +219,7 @@ impl Bank {
             let contents = self.contents.remove(account);
             let (scope, jobs_bytes) =
                 (self.scopes.remove(&mut self.parts, account), self.jobs.counted_bytes());
-            let job = bequest::take_record(self, account);
+            let job = bequeath::take_record(&mut self.jobs, &self.clock, account);
             budget.spend(0, (jobs_bytes - self.jobs.counted_bytes()).min(MAX_PAYLOAD_BYTES));
             let is_escrow = self.escrows.hand_over(account);
             let transfer = TransferredAccount { books, record, contents, scope, job, is_escrow };
@@ -255,40 +230,6 @@ impl Bank {
         }
 
         false
-    }
-
-    fn send_tasks_away(&mut self, budget: &mut Budget) {
-        let mut successor = self.channels.with(BankId::FIRST);
-        while !budget.is_spent() {
-            // Parked tasks stay with their job's record.
-            let queues = self.queues.in_place().chain(self.queues.sticky.staying());
-            let mut queues = queues.chain(self.queues.set_aside.pausing());
-            if let Some(task) = queues.find_map(|it| it.pop_next(&mut self.parts)) {
-                budget.spend(1, task.memory_size().1);
-                successor.push(Lane::Work, &Item::Task(Place::Anywhere, task));
-            } else {
-                return;
-            }
-        }
-    }
-
-    /// A bank hears that a disk is back only if its own tables are on it. One that has been written off again
-    /// since stays so.
-    pub(super) fn accept_disks_back(&mut self, disks: Vec<(DiskId, u64)>) {
-        for (disk, version) in disks {
-            if self.directory.membership().written_off_in.get(&disk) == Some(&version) {
-                self.catalog.apply(Change::Found(disk, Vec::new()));
-            }
-        }
-    }
-
-    /// Likewise, only a table's home hears that a copy of it is back.
-    pub(super) fn accept_tables_back(&mut self, tables: Vec<(TableId, u64)>) {
-        for (table, version) in tables {
-            if self.directory.membership().tables_written_off_in.get(&table) == Some(&version) {
-                self.catalog.end_write_off(table);
-            }
-        }
     }
 
     /// The account cannot close here until the retirement is complete: its returns are parked.
@@ -305,14 +246,61 @@ impl Bank {
             self.catalog.adopt(account, record);
         }
         contents.into_iter().for_each(|contents| self.contents.adopt(account, contents));
-        job.into_iter().for_each(|job| bequest::accept_record(self, account, job));
+        job.into_iter().for_each(|job| bequeath::accept_record(self, account, job));
         match scope.map(|scope| scope.with(())) {
-            Some((scope, Some(task))) => self.keep_scope(account, scope.with(task).0),
+            Some((scope, Some(task))) => ScopesView!(self).keep_scope(account, scope.with(task).0),
             Some((scope, None)) => {
                 scope.results.discard(&mut self.ledger);
                 self.scopes.insert_dropped(account);
             }
             None => {}
+        }
+    }
+}
+
+/// A bank hears that a disk is back only if its own tables are on it. One that has been written off again
+/// since stays so.
+pub(super) fn accept_disks_back(
+    catalog: &mut Catalog,
+    directory: &Directory,
+    disks: Vec<(DiskId, u64)>,
+) {
+    for (disk, version) in disks {
+        if directory.membership().written_off_in.get(&disk) == Some(&version) {
+            catalog.apply(Change::Found(disk, Vec::new()));
+        }
+    }
+}
+
+/// Likewise, only a table's home hears that a copy of it is back.
+pub(super) fn accept_tables_back(
+    catalog: &mut Catalog,
+    directory: &Directory,
+    tables: Vec<(TableId, u64)>,
+) {
+    for (table, version) in tables {
+        if directory.membership().tables_written_off_in.get(&table) == Some(&version) {
+            catalog.end_write_off(table);
+        }
+    }
+}
+
+fn send_tasks_away(
+    queues: &Queues,
+    parts: &mut JobParts,
+    channels: &mut Channels,
+    budget: &mut Budget,
+) {
+    let mut successor = channels.with(BankId::FIRST);
+    while !budget.is_spent() {
+        // Parked tasks stay with their job's record.
+        let ready = queues.in_place().chain(queues.sticky.staying());
+        let mut all = ready.chain(queues.set_aside.pausing());
+        if let Some(task) = all.find_map(|it| it.pop_next(parts)) {
+            budget.spend(1, task.memory_size().1);
+            successor.push(Lane::Work, &Item::Task(Place::Anywhere, task));
+        } else {
+            return;
         }
     }
 }

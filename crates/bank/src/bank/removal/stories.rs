@@ -12,8 +12,9 @@ use allback_protocol::tables::DiskId;
 use allback_protocol::task::{Kind, Members, Place};
 use allback_protocol::{AccountId, BankId, WorkerId, codec};
 
-use crate::bank::channel::Item;
-use crate::bank::task::Task;
+use crate::bank::exchange::item::Item;
+use crate::bank::tables::TablesView;
+use crate::bank::tasks::task::Task;
 use crate::command::Command;
 use crate::{Bank, Rules};
 
@@ -63,10 +64,13 @@ impl Story {
 
         let mut inside = Vec::new();
         for n in 0..tables {
-            let table = story.banks[REMOVED].open_table(None);
+            let removed = &mut story.banks[REMOVED];
+            let table = TablesView!(removed).open_table(None);
             story.carry([&table], REMOVED, 2);
-            story.banks[2].hand_out(client, table);
-            inside.push(story.banks[0].open_table(None));
+            let third = &mut story.banks[2];
+            TablesView!(third).hand_out(client, table);
+            let first = &mut story.banks[0];
+            inside.push(TablesView!(first).open_table(None));
             if n % (tables / scopes) == 0 {
                 let continuation = story.task(std::mem::take(&mut inside));
                 story.carry(continuation.shares(), 0, REMOVED);
@@ -220,7 +224,7 @@ fn a_cancellation_is_forgotten_though_one_bank_was_written_off_while_another_ret
     first.cancel(scope);
     first.decide(&[retiring], Removal::Retired);
     first.apply(&[]);
-    first.forget(scope);
+    first.audiences.close(scope, &mut first.cancelled, &first.directory, &mut first.channels);
     let mut sent = first.channels.in_transit(|_, _| 0);
     assert!(sent.any(|(to, item)| to == stayer && matches!(item, Item::Forget(it) if it == scope)));
 }

@@ -17,31 +17,21 @@ use allback_protocol::membership::Removal;
 use allback_protocol::message::Lane;
 use allback_protocol::status::EventKind;
 
-use super::RemovalMessage;
 use super::recounter::Recounter;
+use super::{RemovalMessage, Removals};
 use crate::bank::escrows;
+use crate::bank::escrows::Escrows;
+use crate::bank::exchange::channel::Channels;
+use crate::bank::exchange::directory::Directory;
+use crate::bank::exchange::item::Item;
+use crate::bank::lifecycle::rewind;
+use crate::bank::workers::identities::Identities;
 use crate::{Bank, Halt};
 
 /// Reading a book, reporting it or writing it off takes about as long as dropping this many tasks.
 const BOOK_UNITS: usize = 4;
 
 impl Bank {
-    pub(super) fn begin_recount(&mut self) {
-        self.channels.balance.begin_count();
-        let membership = self.directory.membership();
-        let (number, counted) =
-            (membership.losses(), RemovalMessage::Counted(membership.clone()).into());
-        for bank in self.directory.others() {
-            self.channels.push_in_both_lanes(bank, &counted);
-        }
-        let lost = membership.at(Removal::Recounting).map(|bank| (bank, Lane::Credit));
-        let awaited = self.directory.incoming_lanes().chain(lost).collect();
-        self.removals.recount = Recounter::begin(number, awaited);
-        for identity in self.identities.live.values_mut() {
-            identity.remote_calls.abandon(|bank| self.directory.is_lost(bank));
-        }
-    }
-
     /// Reads some of this bank's own count and, once that is complete, reports a part of it.
     pub(super) fn count_own(&mut self) {
         let (books, balance) = (self.books_per_entry(), &mut self.channels.balance);
@@ -67,7 +57,10 @@ impl Bank {
             Err(surplus) => return self.halt_for(surplus),
         };
         for account in losses.iter().map(Loss::account).filter(|id| lost.contains(&id.home())) {
-            // Nobody is left who knows whether it is a table, a scope, an escrow or a job.
+            if self.escrows.is_firm(account) {
+                self.escrows.adopt(account);
+            }
+            // Of any other, nobody is left who knows whether it is a table, a scope, an escrow or a job.
             let has_arrived = self.scopes.contains(account)
                 || self.jobs.contains(account)
                 || self.escrows.contains(account);
@@ -78,7 +71,7 @@ impl Bank {
         for loss in losses {
             match self.directory.successor(loss.account().home()) {
                 home if home == self.id || lost.contains(&home) => self.bear(loss, &lost),
-                home if self.removal(home) == Some(Removal::HandingOver) => {
+                home if self.directory.removal(home) == Some(Removal::HandingOver) => {
                     self.removals.pending.push(loss, lost.clone())
                 }
                 // In the lane of returns, so that the return of a new pledge cannot overtake it.
@@ -113,7 +106,7 @@ impl Bank {
         let banks = banks.iter().map(BankId::to_string).collect::<Vec<_>>().join(" or ");
         let reason = format!("some of its work was lost with bank {banks}, which was written off");
         if self.jobs.contains(account) {
-            crate::bank::rewind::lose(self, account, reason);
+            self.at_home(|home| rewind::lose(home, account, reason));
         } else if self.scopes.contains(account) {
             let failure = self.scopes.change(&mut self.parts, account, |all| {
                 all.fail(account, reason, &mut self.ledger)
@@ -146,5 +139,34 @@ impl Bank {
     fn halt_for(&mut self, Surplus(account): Surplus) {
         let proof = format!("more credit of {account} is held than went out");
         self.halt = Some(Halt(format!("some bank has lost state that it acknowledged ({proof})")));
+    }
+}
+
+impl Removals {
+    pub(super) fn begin_recount(
+        &mut self,
+        directory: &Directory,
+        escrows: &Escrows,
+        identities: &mut Identities,
+        channels: &mut Channels,
+    ) {
+        // Ahead of the word, so that once the recount is over every bank knows of each that any has heard to be firm.
+        let lost = directory.membership().at(Removal::Recounting);
+        for escrow in Vec::from_iter(lost.flat_map(|bank| escrows.firm_of(bank))) {
+            channels.broadcast(&Item::Firm(escrow), directory);
+        }
+        channels.balance.begin_count();
+        let membership = directory.membership();
+        let (number, counted) =
+            (membership.losses(), RemovalMessage::Counted(membership.clone()).into());
+        for bank in directory.others() {
+            channels.push_in_both_lanes(bank, &counted);
+        }
+        let lost = membership.at(Removal::Recounting).map(|bank| (bank, Lane::Credit));
+        let awaited = directory.incoming_lanes().chain(lost).collect();
+        self.recount = Recounter::begin(number, awaited);
+        for identity in identities.live.values_mut() {
+            identity.remote_calls.abandon(|bank| directory.is_lost(bank));
+        }
     }
 }

@@ -10,23 +10,16 @@ use allback_protocol::message::Lane;
 use allback_protocol::{BankId, JobId};
 use serde::{Deserialize, Serialize};
 
-use crate::Bank;
-use crate::bank::channel::Item;
+use super::message::Embargo;
+use crate::bank::exchange::channel::Channels;
+use crate::bank::exchange::item::Item;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Embargoes {
+pub struct Embargoes {
     /// Those that this bank has laid: the banks that it has told, and whether each has confirmed.
-    laid: BTreeMap<JobId, BTreeMap<BankId, bool>>,
+    pub(super) laid: BTreeMap<JobId, BTreeMap<BankId, bool>>,
     /// Those of other homes.
-    accepted: BTreeSet<JobId>,
-}
-
-/// What a job's home and another bank tell each other, in the lane for credit.
-#[derive(Debug, Serialize, Deserialize)]
-pub(in crate::bank) enum Embargo {
-    Lay(JobId),
-    Confirm(JobId),
-    Lift(JobId),
+    pub(super) accepted: BTreeSet<JobId>,
 }
 
 impl Embargoes {
@@ -44,12 +37,12 @@ impl Embargoes {
 }
 
 impl Embargo {
-    pub fn handle(self, bank: &mut Bank, from: BankId) {
-        let Embargoes { laid, accepted } = &mut bank.loads.embargoes;
+    pub fn handle(self, embargoes: &mut Embargoes, channels: &mut Channels, from: BankId) {
+        let Embargoes { laid, accepted } = embargoes;
         match self {
             Embargo::Lay(job) => {
                 accepted.insert(job);
-                Embargo::Confirm(job).send(bank, from);
+                Embargo::Confirm(job).send(channels, from);
             }
             Embargo::Confirm(job) => {
                 laid.entry(job).and_modify(|told| _ = told.entry(from).and_modify(|it| *it = true));
@@ -58,36 +51,8 @@ impl Embargo {
         }
     }
 
-    fn send(self, bank: &mut Bank, to: BankId) {
-        bank.channels.with(to).push(Lane::Credit, &Item::Embargo(self));
-        bank.channels.is_credit_urgent = true;
+    pub(super) fn send(self, channels: &mut Channels, to: BankId) {
+        channels.with(to).push(Lane::Credit, &Item::Embargo(self));
+        channels.is_credit_urgent = true;
     }
-}
-
-/// Lays and lifts embargoes. Call it in every entry, before any task is handed out.
-pub(in crate::bank) fn tend_embargoes(bank: &mut Bank) {
-    let mut laid = std::mem::take(&mut bank.loads.embargoes.laid);
-    let held = bank.loads.held.keys().copied();
-    bank.loads.unfinished().chain(held).for_each(|job| _ = laid.entry(job).or_default());
-    laid.retain(|&job, told| {
-        // One that was cut short keeps its embargo until its tasks are all dropped.
-        let resumed = bank.jobs.get(job).and_then(|it| it.resumed());
-        let lasts = bank.jobs.is_open(job) && resumed.is_some_and(|it| !it.is_whole)
-            || bank.loads.held.contains_key(&job);
-        for other in Vec::from_iter(bank.directory.others()) {
-            if !lasts && told.contains_key(&other) {
-                Embargo::Lift(job).send(bank, other);
-            } else if lasts && !told.contains_key(&other) && bank.removal(other).is_none() {
-                told.insert(other, false);
-                Embargo::Lay(job).send(bank, other);
-            }
-        }
-        lasts
-    });
-    bank.loads.embargoes.laid = laid;
-    // A home that is written off lifts none, and its tasks are dropped only some time later.
-    let has_tasks = |job| bank.parts.get(job).is_some_and(|part| !part.queues.is_empty());
-    let accepted = &mut bank.loads.embargoes.accepted;
-    accepted.retain(|&job| !bank.directory.is_lost(job.home()) || has_tasks(job));
-    bank.queues.sticky.lift_embargoes(|job| bank.loads.embargoes.contains(job));
 }

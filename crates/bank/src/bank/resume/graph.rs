@@ -1,19 +1,25 @@
 //! The lemmas and the graph of waits that a load has made, by the names that their lots and nodes had.
 
+use allback_credit::Ledger;
 use allback_protocol::limits::{Limit, MAX_RESULTS_BYTES};
 use allback_protocol::status::SharedTally;
 use allback_protocol::suspension::records::{self, LemmaOf, Owner};
-use allback_protocol::{JobId, ScopeId};
+use allback_protocol::{BankId, JobId, ScopeId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::forest::Forest;
 use super::maker::Maker;
 use super::{Fault, require};
-use crate::Bank;
-use crate::bank::gathered::{Gathered, Links};
-use crate::bank::results::bytes_in_scope;
-use crate::bank::shared::{Builder, NodeId};
+use crate::Rules;
+use crate::bank::accounts::gathered::{Gathered, Links};
+use crate::bank::accounts::jobs::Jobs;
+use crate::bank::accounts::lemmas::Lemmas;
+use crate::bank::accounts::results::bytes_in_scope;
+use crate::bank::events::Events;
+use crate::bank::shared::{Builder, NodeId, Shared};
+use crate::bank::tasks::job_part::JobParts;
+use crate::bank::view::view;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct GraphLoad {
@@ -24,6 +30,15 @@ pub(super) struct GraphLoad {
     nesting: Forest,
     /// The nested nodes whose edge has yet to come, each with the node that it must come from.
     unnested: FxHashMap<u64, u64>,
+}
+
+view! {
+    /// What it takes to make lemmas and a graph of waits.
+    pub(crate) struct GraphView {
+        copies { id: BankId }
+        reads { rules: Rules, events: Events }
+        changes { ledger: Ledger, lemmas: Lemmas, jobs: Jobs, shared: Shared, parts: JobParts }
+    }
 }
 
 impl GraphLoad {
@@ -37,16 +52,16 @@ impl GraphLoad {
 
     pub fn add_lemma(
         &mut self,
-        bank: &mut Bank,
+        bank: &mut GraphView,
         maker: &mut Maker,
         lemma: records::Lemma,
     ) -> Result<(), Fault> {
         let (records::Lemma { of, results }, job) = (lemma, maker.job());
         match of {
             LemmaOf::Goal { key, is_provisional } => {
-                let mut results = self.gather(bank, maker, results, MAX_RESULTS_BYTES)?;
-                bank.lemmas.add(job, key, (&mut results, is_provisional), &mut bank.ledger);
-                results.discard(&mut bank.ledger);
+                let mut results = self.gather(bank.ledger, maker, results, MAX_RESULTS_BYTES)?;
+                bank.lemmas.add(job, key, (&mut results, is_provisional), bank.ledger);
+                results.discard(bank.ledger);
                 bank.jobs.count_shared(job, SharedTally { finished: 1, ..SharedTally::default() });
             }
             LemmaOf::Lot(name) => {
@@ -55,16 +70,16 @@ impl GraphLoad {
                     !results.own.is_empty() || results.lots.len() > 1,
                     "a lot of results is empty",
                 )?;
-                let results = self.gather(bank, maker, results, MAX_RESULTS_BYTES)?;
+                let results = self.gather(bank.ledger, maker, results, MAX_RESULTS_BYTES)?;
                 let bytes = results.bytes();
-                let place = bank.lemmas.append(job, None, results, &mut bank.ledger);
+                let place = bank.lemmas.append(job, None, results, bank.ledger);
                 require(
                     self.lots.insert(name, (place, bytes)).is_none(),
                     "a lot of results is there twice",
                 )?;
             }
         }
-        match bank.lemmas.is_over_limit(job, &bank.rules) {
+        match bank.lemmas.is_over_limit(job, bank.rules) {
             true => Err(Fault::Over(Limit::Lemmas)),
             false => Ok(()),
         }
@@ -72,7 +87,7 @@ impl GraphLoad {
 
     pub fn add_node(
         &mut self,
-        bank: &mut Bank,
+        bank: &mut GraphView,
         maker: &mut Maker,
         mut node: records::Node,
     ) -> Result<(), Fault> {
@@ -82,8 +97,10 @@ impl GraphLoad {
         node.task.iter().try_for_each(|task| maker.check_waiting_task(task))?;
         // No task ever gets the results of one that is over its limit.
         let most_bytes = if node.is_over_limit { usize::MAX } else { MAX_RESULTS_BYTES };
-        let results = self.gather(bank, maker, std::mem::take(&mut node.results), most_bytes)?;
-        let task = node.task.take().map(|task| maker.task(bank, task, None));
+        let results =
+            self.gather(bank.ledger, maker, std::mem::take(&mut node.results), most_bytes)?;
+        let task =
+            node.task.take().map(|task| maker.task(bank.id, bank.events, bank.ledger, task, None));
         let id = build(bank, maker.job(), |graph| graph.add_node(&node, task, results));
         let id = id.ok_or(Fault::Unsound("a goal is there twice"))?;
         self.nodes.insert(node.id, (id, self.nesting.add()));
@@ -95,7 +112,7 @@ impl GraphLoad {
 
     pub fn add_edge(
         &mut self,
-        bank: &mut Bank,
+        bank: &mut GraphView,
         job: JobId,
         edge: records::Edge,
     ) -> Result<(), Fault> {
@@ -111,7 +128,7 @@ impl GraphLoad {
 
     pub fn add_part(
         &self,
-        bank: &mut Bank,
+        bank: &mut GraphView,
         job: JobId,
         scope: ScopeId,
         part: records::Part,
@@ -127,7 +144,7 @@ impl GraphLoad {
 
     fn gather(
         &self,
-        bank: &mut Bank,
+        ledger: &mut Ledger,
         maker: &mut Maker,
         records::Gathered { own, lots, .. }: records::Gathered,
         most_bytes: usize,
@@ -142,10 +159,10 @@ impl GraphLoad {
         }
         require(bytes_in_scope(&own) + links.bytes <= most_bytes, "a goal has too many results")?;
         let links = (!links.places.is_empty()).then(|| links.into());
-        Ok(Gathered::new(maker.results(bank, own), links))
+        Ok(Gathered::new(maker.results(ledger, own), links))
     }
 }
 
-fn build<T>(bank: &mut Bank, job: JobId, add: impl FnOnce(&mut Builder) -> T) -> T {
-    bank.shared.build(&mut bank.parts, job, &bank.rules, add)
+fn build<T>(bank: &mut GraphView, job: JobId, add: impl FnOnce(&mut Builder) -> T) -> T {
+    bank.shared.build(bank.parts, job, bank.rules, add)
 }

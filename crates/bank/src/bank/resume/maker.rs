@@ -2,19 +2,20 @@
 //!
 //! A share that is dropped keeps its account open for ever. So all of a record is checked before any of it is made.
 
-use allback_credit::Share;
+use allback_credit::{Ledger, Share};
 use allback_protocol::limits::{MAX_FLUSHES, MAX_PAYLOAD_BYTES};
 use allback_protocol::suspension::records;
 use allback_protocol::task::Output;
-use allback_protocol::{JobId, TableId, WorkerId};
+use allback_protocol::{BankId, JobId, TableId, WorkerId};
 use rustc_hash::FxHashMap;
 
 use super::{Fault, require};
-use crate::Bank;
-use crate::bank::results::Results;
-use crate::bank::retries::Replacement;
-use crate::bank::spent_names::SpentNames;
-use crate::bank::task::{History, Task};
+use crate::bank::accounts::results::Results;
+use crate::bank::events::Events;
+use crate::bank::tasks::failures::Replacement;
+use crate::bank::tasks::recheck::Hearing;
+use crate::bank::tasks::spent_names::SpentNames;
+use crate::bank::tasks::task::{History, Task};
 
 /// A page has up to about so many tasks. If each took half of what is left, most would get a single unit.
 const HOLDERS: u32 = 1 << 16;
@@ -35,8 +36,8 @@ impl<'a> Maker<'a> {
         self.job
     }
 
-    pub fn share_of_job(&self, bank: &mut Bank) -> Share {
-        bank.ledger.issue(self.job).expect("the load keeps the job open")
+    pub fn share_of_job(&self, ledger: &mut Ledger) -> Share {
+        ledger.issue(self.job).expect("the load keeps the job open")
     }
 
     pub fn check_outputs(&self, outputs: &[Output]) -> Result<(), Fault> {
@@ -65,12 +66,19 @@ impl<'a> Maker<'a> {
         self.check_task(task)
     }
 
-    pub fn results(&mut self, bank: &mut Bank, outputs: Vec<Output>) -> Results {
-        let tables = self.shares(bank, outputs.iter().flat_map(|output| &output.tables));
+    pub fn results(&mut self, ledger: &mut Ledger, outputs: Vec<Output>) -> Results {
+        let tables = self.shares(ledger, outputs.iter().flat_map(|output| &output.tables));
         Results::new(outputs, tables)
     }
 
-    pub fn task(&mut self, bank: &mut Bank, record: records::Task, scope: Option<Share>) -> Task {
+    pub fn task(
+        &mut self,
+        own: BankId,
+        events: &Events,
+        ledger: &mut Ledger,
+        record: records::Task,
+        scope: Option<Share>,
+    ) -> Task {
         let records::Task {
             kind,
             payload,
@@ -93,6 +101,8 @@ impl<'a> Maker<'a> {
                 is_given_up,
                 parked: _,
                 sticky,
+                shunned,
+                witnesses,
             } = *history;
             let spent_names = SpentNames::from_record((spent_names, spent_by_content));
             let replacement = is_given_up.then_some(Replacement::Due);
@@ -103,14 +113,16 @@ impl<'a> Maker<'a> {
                 json_kind,
                 needs,
                 replacement,
+                hearing: Hearing::of(witnesses),
                 sticky,
+                shunned,
                 ..History::default()
             }
             .into()
         });
-        let (job, tables) = (self.share_of_job(bank), self.shares(bank, tables.iter()));
-        let first = Task::first(job, kind, tables, &payload, WorkerId::reader(bank.id));
-        let since = bank.events.now();
+        let (job, tables) = (self.share_of_job(ledger), self.shares(ledger, tables.iter()));
+        let first = Task::first(job, kind, tables, &payload, WorkerId::reader(own));
+        let since = events.now();
         let mut task = Task { depth, priority, family, mark, since, history, ..first };
         scope.into_iter().for_each(|scope| _ = task.enter_scope(scope));
         task
@@ -121,10 +133,14 @@ impl<'a> Maker<'a> {
         require(tables.iter().all(|it| self.tables.contains_key(it)), "a table is missing")
     }
 
-    fn shares<'t>(&mut self, bank: &mut Bank, of: impl Iterator<Item = &'t TableId>) -> Vec<Share> {
+    fn shares<'t>(
+        &mut self,
+        ledger: &mut Ledger,
+        of: impl Iterator<Item = &'t TableId>,
+    ) -> Vec<Share> {
         let split = |table| {
             let share = self.tables.get_mut(table).expect("it has been checked");
-            bank.ledger.split_among(share, HOLDERS)
+            ledger.split_among(share, HOLDERS)
         };
         of.map(split).collect()
     }

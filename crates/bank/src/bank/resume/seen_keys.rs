@@ -3,31 +3,18 @@
 use std::collections::BTreeMap;
 
 use allback_credit::Share;
-use allback_protocol::JobId;
 use allback_protocol::goal::GoalKey;
 use allback_protocol::limits::Limit;
 use allback_protocol::message::Lane;
-use serde::{Deserialize, Serialize};
 
 use super::maker::Maker;
+use super::message::SeenKeys;
 use super::{Fault, require};
 use crate::Bank;
-use crate::bank::channel::Item;
-use crate::bank::task_report::{Failure, TaskReport};
-
-/// What a job's home and an owner of its keys tell each other.
-#[derive(Debug, Serialize, Deserialize)]
-pub(in crate::bank) enum SeenKeys {
-    /// With a share of the job, or they could come after the word to forget its keys, and stay for ever.
-    Take(Share, Vec<GoalKey>),
-    Taken(JobId),
-}
+use crate::bank::accounts::task_report::{Failure, TaskReport};
+use crate::bank::exchange::item::Item;
 
 impl SeenKeys {
-    pub fn share(&self) -> Option<&Share> {
-        if let SeenKeys::Take(share, _) = self { Some(share) } else { None }
-    }
-
     pub fn handle(self, bank: &mut Bank) {
         match self {
             SeenKeys::Take(share, keys) => {
@@ -50,16 +37,19 @@ pub(super) fn send(bank: &mut Bank, maker: &Maker, keys: &[u8]) -> Result<u32, F
     require(rest.is_empty(), "a key is cut short")?;
     let mut by_owner = BTreeMap::<_, Vec<_>>::new();
     for key in keys.iter().map(GoalKey::from_bytes) {
-        let owner = bank.goal_owner(maker.job(), key).expect("a job's home knows the owners");
+        let owner = bank
+            .parts
+            .goal_owner(maker.job(), key, &bank.jobs, &bank.directory, &mut bank.channels)
+            .expect("a job's home knows the owners");
         by_owner.entry(owner).or_default().push(key);
     }
     if let Some(keys) = by_owner.remove(&bank.id) {
-        let share = maker.share_of_job(bank);
+        let share = maker.share_of_job(&mut bank.ledger);
         keep(bank, share, &keys);
     }
     let sent = by_owner.len() as u32;
     for (owner, keys) in by_owner {
-        let item = Item::SeenKeys(SeenKeys::Take(maker.share_of_job(bank), keys));
+        let item = Item::SeenKeys(SeenKeys::Take(maker.share_of_job(&mut bank.ledger), keys));
         bank.channels.with(owner).push(Lane::Work, &item);
     }
     Ok(sent)

@@ -6,11 +6,14 @@ use allback_protocol::suspension::records;
 use allback_protocol::task::Place;
 use allback_protocol::{BankId, JobId};
 
-use super::Fault;
 use super::maker::Maker;
 use super::scopes::ScopeLoad;
+use super::{Fault, Loads};
 use crate::Bank;
-use crate::bank::channel::Item;
+use crate::bank::exchange::channel::Channels;
+use crate::bank::exchange::directory::Directory;
+use crate::bank::exchange::item::Item;
+use crate::bank::queue::queues::Queues;
 
 /// Up to so many in a row go to one bank. They tend to share a scope and a priority, and each such mix costs memory
 /// at every bank where it waits.
@@ -22,13 +25,15 @@ pub(super) fn place(
     scopes: &ScopeLoad,
     records: Vec<records::Task>,
 ) -> Result<(), Fault> {
-    let takers = takers(bank, maker.job());
+    let takers =
+        takers(bank.id, &bank.queues, &bank.loads, &bank.directory, &bank.channels, maker.job());
     let row = (records.len() / takers.len()).clamp(1, LONGEST_ROW);
     for (nth, mut record) in records.into_iter().enumerate() {
         maker.check_task(&record)?;
-        let scope = record.scope.map(|name| scopes.share_for_member(bank, name)).transpose()?;
+        let scope =
+            record.scope.map(|name| scopes.share_for_member(&mut bank.ledger, name)).transpose()?;
         let parked = record.history.as_mut().and_then(|history| history.parked.take());
-        let task = maker.task(bank, record, scope);
+        let task = maker.task(bank.id, &bank.events, &mut bank.ledger, record, scope);
         let to = takers[(bank.position as usize + nth / row) % takers.len()];
         bank.totals.tasks_logged += 1;
         if let Some(mut reason) = parked {
@@ -49,19 +54,26 @@ pub(super) fn place(
 }
 
 /// One that has not taken what it was sent is left out. What waits for it is in memory, and what stays here can go to disk.
-fn takers(bank: &Bank, job: JobId) -> Vec<BankId> {
-    let has_workers = bank.queues.has_workers();
-    let others = bank.directory.routes().iter().filter(|route| {
+fn takers(
+    own: BankId,
+    queues: &Queues,
+    loads: &Loads,
+    directory: &Directory,
+    channels: &Channels,
+    job: JobId,
+) -> Vec<BankId> {
+    let has_workers = queues.has_workers();
+    let others = directory.routes().iter().filter(|route| {
         let id = route.info.id;
-        bank.loads.embargoes.is_confirmed_by(id, job)
+        loads.embargoes.is_confirmed_by(id, job)
             && route.reachable
             && (route.open || !has_workers)
-            && bank.removal(id).is_none()
-            && bank.channels.untaken_bytes(id) <= bank.channels.window_bytes()
+            && directory.removal(id).is_none()
+            && channels.untaken_bytes(id) <= channels.window_bytes()
     });
     let mut takers = Vec::from_iter(others.map(|route| route.info.id));
-    if takers.is_empty() || !has_workers || !bank.queues.known().is_empty() {
-        takers.push(bank.id);
+    if takers.is_empty() || !has_workers || !queues.known().is_empty() {
+        takers.push(own);
     }
     takers
 }

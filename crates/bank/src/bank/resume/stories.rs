@@ -301,7 +301,10 @@ fn copy(table: TableId) -> Vec<Page> {
     let parked = History { parked: Some("it broke".into()), ..History::default() };
     let (type_name, payload, likeness, tally, shared) = Default::default();
     let job = Job {
+        by_host: Default::default(),
+        has_first_program: true,
         slot_us: 0,
+        findings: None,
         rewinds: 0,
         era: None,
         name: "job".into(),
@@ -625,7 +628,13 @@ fn a_task_that_had_outgrown_a_worker_waits_for_a_larger_ones_return() {
     let outgrown =
         cluster.banks.iter().flat_map(|it| it.queues.outgrown().map(move |class| (it, class)));
     let [(bank, class)] = Vec::from_iter(outgrown)[..] else { panic!("they wait at one bank") };
-    assert_eq!([false, true].map(|is_overdue| bank.hopeless_jobs(class, is_overdue).len()), [0, 1]);
+    assert_eq!(
+        [false, true].map(|is_overdue| bank
+            .queues
+            .hopeless_jobs(class, is_overdue, &bank.parts, &bank.jobs)
+            .len()),
+        [0, 1]
+    );
     assert!(!bank.queues.has_ever_fitted(class), "other jobs would wait too");
 }
 
@@ -734,10 +743,11 @@ fn no_task_starts_between_the_write_off_of_its_home_and_the_end_of_its_partial_j
     let (mut cluster, home) = (Cluster::new(2), BankId(1));
     let share = cluster.banks[1].ledger.open();
     let (job, bank) = (share.account(), &mut cluster.banks[0]);
-    super::Embargo::Lay(job).handle(bank, home);
+    super::Embargo::Lay(job).handle(&mut bank.loads.embargoes, &mut bank.channels, home);
     apply(bank, Command::Clock { unix_ms: 1 });
-    let task = crate::bank::task::Task::first(share, KIND, Vec::new(), &[], WorkerId::reader(home));
-    let item = crate::bank::channel::Item::Task(Place::Anywhere, task);
+    let task =
+        crate::bank::tasks::task::Task::first(share, KIND, Vec::new(), &[], WorkerId::reader(home));
+    let item = crate::bank::exchange::item::Item::Task(Place::Anywhere, task);
     cluster.banks[1].channels.with(BankId::FIRST).push(Lane::Work, &item);
     cluster.send(1);
     cluster.ask(Request::Remove(allback_protocol::membership::Order::WriteOffBank(home)));

@@ -7,11 +7,11 @@ use allback_protocol::{BankId, JobId};
 use serde::{Deserialize, Serialize};
 
 use super::Message;
-use crate::bank::channel::Item;
+use crate::bank::exchange::item::Item;
 
 /// The settings that this bank knows, each with the banks that it has sent them to.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(in crate::bank) struct Introductions(BTreeMap<JobId, (JobSettings, BTreeSet<BankId>)>);
+pub(crate) struct Introductions(BTreeMap<JobId, (JobSettings, BTreeSet<BankId>)>);
 
 impl Introductions {
     pub(super) fn set(&mut self, job: JobId, settings: Option<JobSettings>) {

@@ -13,7 +13,7 @@ const PAGE: usize = 1024;
 
 /// Names a value until it is removed. After that it may name another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(in crate::bank) struct Key(NonZeroU32);
+pub(crate) struct Key(NonZeroU32);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Arena<T> {

@@ -13,7 +13,7 @@ use super::nodes::{Edge, NodeId, Nodes, Owner, WaitNode};
 
 /// All else in such a graph can be worked out from this.
 #[derive(Clone, Copy)]
-pub(in crate::bank) struct AtRest<'a> {
+pub(crate) struct AtRest<'a> {
     pub(super) nodes: &'a Nodes,
     pub(super) parts: &'a BTreeSet<(NodeId, ScopeId)>,
 }

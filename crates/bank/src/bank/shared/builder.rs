@@ -8,10 +8,10 @@ use allback_protocol::suspension::records;
 
 use super::graph::Graph;
 use super::nodes::{Interest, NodeId, Owner, WaitNode};
-use crate::bank::gathered::Gathered;
-use crate::bank::task::Task;
+use crate::bank::accounts::gathered::Gathered;
+use crate::bank::tasks::task::Task;
 
-pub(in crate::bank) struct Builder<'a>(pub(super) &'a mut Graph);
+pub(crate) struct Builder<'a>(pub(super) &'a mut Graph);
 
 impl Builder<'_> {
     /// Gives no id if the graph has that goal already. It keeps the shares even then.

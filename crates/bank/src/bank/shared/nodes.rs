@@ -11,15 +11,15 @@ use allback_protocol::scope::{Closing, Role};
 use serde::{Deserialize, Serialize};
 
 use super::arena::{Arena, Key};
-use crate::bank::gathered::Gathered;
-use crate::bank::task::Task;
+use crate::bank::accounts::gathered::Gathered;
+use crate::bank::tasks::task::Task;
 
 /// The most edges that are worth reading ahead at once.
 const PREFETCHED_EDGES: usize = 256;
 /// What so many waiters touch still fits in the cache.
 const MOST_LIKELY_WAITERS: usize = 1024;
 
-pub(in crate::bank) type NodeId = Key;
+pub(crate) type NodeId = Key;
 pub(super) type EdgeId = Key;
 
 #[derive(Debug, Default, Serialize, Deserialize)]

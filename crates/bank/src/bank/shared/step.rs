@@ -6,12 +6,12 @@ use allback_protocol::scope::Role;
 use allback_protocol::{JobId, ScopeId};
 use serde::{Deserialize, Serialize};
 
-use crate::bank::results::Results;
-use crate::bank::task::Task;
+use crate::bank::accounts::results::Results;
+use crate::bank::tasks::task::Task;
 
 /// Each holds a share of its job, so a job that loses one with a bank fails.
 #[derive(Debug, Serialize, Deserialize)]
-pub(in crate::bank) enum Step {
+pub(crate) enum Step {
     /// The task's scope waits for this goal, so many times. The task runs only if the goal is new.
     Wait { key: GoalKey, role: Role, times: u32, task: Task },
     /// The scope is a node of the graph from now on, and this is what follows it.

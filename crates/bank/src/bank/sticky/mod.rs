@@ -1,38 +1,37 @@
 //! Keeps the sticky tasks of one key on one worker.
 //!
-//! A hash of the key ranks the banks, and the first that can run the task [seats](seats) the key at one of its workers.
+//! A hash of the key ranks the banks, and the first that can run the task [seats] the key at one of its workers.
 //! Each worker has a queue of its own here, so a backlog goes to disk like any other, and no other worker is fed from it.
 //!
 //! A task has its key for life. So however it comes back to a bank, it goes the same way again.
 
+mod placing;
 mod seats;
 
 use std::collections::BTreeMap;
 
-use allback_protocol::fleet::mix;
-use allback_protocol::message::Lane;
 use allback_protocol::size::Class;
-use allback_protocol::task::{Place, StickyKey};
-use allback_protocol::{BankId, JobId, WorkerId};
+use allback_protocol::{JobId, WorkerId};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::placing::{StickyView, place, pop_moving};
 use self::seats::{Seats, admits};
-use super::channel::Item;
-use super::deferred::Budget;
-use super::identities::{Identities, Identity};
-use super::job_part::JobParts;
-use super::queues::banks_that_run;
-use super::ready_queue::ReadyQueue;
-use super::task::Task;
-use super::windows::Windows;
-use super::{Bank, census};
+use super::dispatch::census;
+use super::exchange::channel::Channels;
+use super::exchange::directory::Directory;
+use super::queue::queues::Queues;
+use super::queue::ready_queue::ReadyQueue;
+use super::tasks::job_part::JobParts;
+use super::tasks::task::Task;
+use super::workers::identities::{Identities, Identity};
+use super::workers::windows::Windows;
 
 /// Every entry looks for starved jobs at every worker, so only among so many owners, and so many jobs of each.
 const LOOKS: usize = 4;
 
 /// The sticky tasks that wait at a bank, and the workers of their keys.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct Sticky {
+pub(crate) struct Sticky {
     seats: Seats,
     by_worker: BTreeMap<WorkerId, ReadyQueue>,
     /// Those that no worker can have for now.
@@ -156,61 +155,20 @@ fn is_starved(identity: &Identity, job: JobId) -> bool {
     identity.tasks.counts().of(job) < identity.demand.width.min(identity.demand.want) as usize
 }
 
-/// Has a task wait for the worker of its `key`. If it `was_sent`, every bank that ranks higher has been passed over.
-pub(super) fn place(bank: &mut Bank, key: StickyKey, task: Task, was_sent: bool) {
-    let Bank { id, queues, identities, parts, directory, channels, clock, loads, .. } = bank;
-    if loads.embargoes.contains(task.job()) {
-        let queue = queues.sticky.embargoed.entry(task.job());
-        return queue.or_insert_with(|| ReadyQueue::new(parts)).push(parts, task);
-    }
-    let (class, rank) =
-        (task.class(), |bank: BankId| mix(u64::from(key.0) << 16 | u64::from(bank.0)));
-    // Banks do not know whose workers are sick or draining. Unless it only went down the ranks, it could go round.
-    let may_rise = !was_sent || !queues.can_run(class);
-    let others = banks_that_run(directory, class).filter(|&it| may_rise || rank(it) < rank(*id));
-    let other = others.max_by_key(|&it| rank(it)).filter(|&it| directory.may_send(class, it));
-
-    let sticky = &mut queues.sticky;
-    sticky.welcome(identities, clock.now_ms());
-    let is_first = other.is_none_or(|it| rank(it) < rank(*id));
-    let worker = is_first.then(|| sticky.seats.seat(key, &task, identities, clock.now_ms()));
-    let queue = match (worker.flatten(), other) {
-        (Some(worker), _) => {
-            sticky.by_worker.entry(worker).or_insert_with(|| ReadyQueue::new(parts))
-        }
-        (None, None) => sticky.unseated.get_or_insert_with(|| ReadyQueue::new(parts)),
-        (None, Some(other)) => {
-            return channels.with(other).push(Lane::Work, &Item::Task(Place::Sticky(key), task));
-        }
-    };
-    queue.push(parts, task);
-}
-
-/// Whether [`move_on`] has work. It waits while its job has no room in a channel, since what waits there is in memory.
-pub(super) fn can_move(bank: &Bank) -> bool {
-    let moving = &bank.queues.sticky.moving;
-    let Some(at) = ReadyQueue::next_to_empty(moving, &bank.parts) else { return false };
-    let next = moving[at].next_to_move(&bank.parts);
-    let is_open = |to| bank.directory.get(to).is_some_and(|route| route.open);
-    !bank
-        .channels
-        .queued()
-        .any(|(to, queued)| next.is_some_and(|job| queued.has(job)) && is_open(to))
-}
-
-pub(super) fn move_on(bank: &mut Bank, budget: &mut Budget) {
-    while !budget.is_spent()
-        && can_move(bank)
-        && let Some(at) = ReadyQueue::next_to_empty(&bank.queues.sticky.moving, &bank.parts)
-    {
-        let moving = &mut bank.queues.sticky.moving;
-        match moving[at].pop_to_move(&mut bank.parts, budget) {
-            Some(task) => {
-                budget.spend(task.shares().count(), task.payload.len());
-                bank.keep(task);
-            }
-            None if moving[at].is_empty(&bank.parts) => _ = moving.remove(at),
-            None => return,
-        }
+impl Queues {
+    /// Whether [`move_on`] has work. It waits while its job has no room in a channel, since what waits there is in memory.
+    pub(crate) fn can_move_sticky(
+        &self,
+        parts: &JobParts,
+        directory: &Directory,
+        channels: &Channels,
+    ) -> bool {
+        let moving = &self.sticky.moving;
+        let Some(at) = ReadyQueue::next_to_empty(moving, parts) else { return false };
+        let next = moving[at].next_to_move(parts);
+        let is_open = |to| directory.get(to).is_some_and(|route| route.open);
+        !channels
+            .queued()
+            .any(|(to, queued)| next.is_some_and(|job| queued.has(job)) && is_open(to))
     }
 }

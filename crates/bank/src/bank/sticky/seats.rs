@@ -11,8 +11,8 @@ use allback_protocol::task::StickyKey;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::bank::identities::{Identities, Identity};
-use crate::bank::task::Task;
+use crate::bank::tasks::task::Task;
+use crate::bank::workers::identities::{Identities, Identity};
 
 /// A seat that no task has used for so long is dealt anew. Otherwise all would be taken in the end, and new keys
 /// would lie as unevenly as by a hash.
@@ -45,8 +45,8 @@ pub(super) fn admits(identity: &Identity, task: &Task) -> bool {
     suits(identity, task.class()) && identity.standing.barred().all(|sort| sort != task.sort())
 }
 
-fn suits(Identity { profile, is_draining, .. }: &Identity, Class { kind, size }: Class) -> bool {
-    !is_draining && profile.types.contains(kind) && size.is_none_or(|it| profile.size().covers(it))
+fn suits(identity: &Identity, class: Class) -> bool {
+    !identity.is_draining && identity.can_run_class(class)
 }
 
 /// The first worker in `line` that `fits`. It goes to the back.

@@ -11,10 +11,13 @@ use allback_protocol::suspension::{Cut, CutId, CutPart, LEASE, Mode, Order, Prog
 use allback_protocol::{BankId, JobId};
 use serde::{Deserialize, Serialize};
 
-use super::{Message, Spoiled, Terms, credit, send};
-use crate::Bank;
+use super::{Message, Spoiled, Suspensions, Terms, credit, send};
+use crate::bank::accounts::jobs::{Job, Jobs};
+use crate::bank::exchange::channel::Channels;
+use crate::bank::exchange::directory::Directory;
 use crate::bank::homes;
-use crate::bank::jobs::Job;
+use crate::bank::steady_clock::SteadyClock;
+use crate::bank::view::view;
 
 /// Every entry of every bank looks at each call, so any more wait for their turn.
 pub(super) const MOST_CALLS: usize = 32;
@@ -57,39 +60,56 @@ enum Stage {
     PutOff(u64),
 }
 
+view! {
+    /// What a job's home needs to call for cuts.
+    pub(crate) struct CallsView {
+        copies { id: BankId }
+        reads { clock: SteadyClock, directory: Directory, jobs: Jobs }
+        changes { suspensions: Suspensions, channels: Channels }
+    }
+}
+
+/// What has come of a client's order.
+pub(crate) enum Obeyed {
+    Reply(Reply),
+    /// The job must be ended with this verdict, and only then be [let go](let_go).
+    End(Verdict),
+}
+
 /// Serves a client's order.
-pub(in crate::bank) fn obey(bank: &mut Bank, job: JobId, order: Order) -> Result<Reply, Refusal> {
+pub(crate) fn obey(
+    bank: &mut CallsView,
+    job: JobId,
+    order: Order,
+    is_loading: bool,
+) -> Result<Obeyed, Refusal> {
     let ends_ms = bank.clock.now_ms() + LEASE.as_millis() as u64;
     let fate = bank.jobs.get(job).map(Job::fate);
     // One that is being resumed does not have all of its tasks yet.
-    let may_begin = bank.suspensions.calls.len() < MOST_CALLS && !bank.loads.contains(job);
+    let may_begin = bank.suspensions.calls.len() < MOST_CALLS && !is_loading;
     let known = bank.suspensions.calls.get_mut(&job);
     let is_whole = |call: &Call, cut| call.cut == cut && call.stage == Stage::Whole;
     let progress = match (order, fate) {
         (Order::Renew(cut), _) => {
             known.filter(|call| is_whole(call, cut)).ok_or(Refusal::CutGone)?.ends_ms = ends_ms;
-            return Ok(Reply::Ok);
+            return Ok(Obeyed::Reply(Reply::Ok));
         }
         (Order::LetGo { call }, _) => {
             if known.is_some_and(|known| known.call == call) {
                 let_go(bank, job);
             }
-            return Ok(Reply::Ok);
+            return Ok(Obeyed::Reply(Reply::Ok));
         }
-        (_, None) => return Err(homes::why_missing(bank, job)),
+        (_, None) => return Err(homes::why_missing(bank.directory, job)),
         (_, Some(Some(verdict))) => Progress::Ended(verdict.clone()),
         (Order::End { cut, mut place }, _) => {
             // One that has gone on since its cut may have results that its copy lacks.
             let has_stood = |call: &&mut Call| call.terms.mode != Mode::KeepRunning;
             known.filter(has_stood).filter(|call| is_whole(call, cut)).ok_or(Refusal::CutGone)?;
             shorten(&mut place);
-            let verdict = Verdict::Suspended { place };
-            // Each bank hears of this before it ends the pause, so no task starts in between.
-            bank.end_early(job, verdict.clone());
-            let_go(bank, job);
-            Progress::Ended(verdict)
+            return Ok(Obeyed::End(Verdict::Suspended { place }));
         }
-        (Order::Cut { call, mode }, _) => match (known, Terms::now(mode, &bank.directory)) {
+        (Order::Cut { call, mode }, _) => match (known, Terms::now(mode, bank.directory)) {
             (Some(known), _) if known.call == call => {
                 known.ends_ms = ends_ms;
                 known.progress()
@@ -104,11 +124,11 @@ pub(in crate::bank) fn obey(bank: &mut Bank, job: JobId, order: Order) -> Result
             _ => Progress::Waiting,
         },
     };
-    Ok(Reply::Suspension(progress))
+    Ok(Obeyed::Reply(Reply::Suspension(progress)))
 }
 
 /// A user has changed the job. It must not end with a cut that lacks the change, and a part that is copied sees no stir.
-pub(in crate::bank) fn outdate(bank: &mut Bank, job: JobId) {
+pub(crate) fn outdate(bank: &mut CallsView, job: JobId) {
     if let Some(call) = bank.suspensions.calls.get(&job)
         && call.terms.mode != Mode::KeepRunning
     {
@@ -117,7 +137,7 @@ pub(in crate::bank) fn outdate(bank: &mut Bank, job: JobId) {
 }
 
 /// Takes what a bank says of its part.
-pub(super) fn handle(bank: &mut Bank, from: BankId, cut: CutId, message: Message) {
+pub(super) fn handle(bank: &mut CallsView, from: BankId, cut: CutId, message: Message) {
     let Some(mut call) = bank.suspensions.calls.remove(&cut.job) else { return };
     if call.cut == cut && !matches!(call.stage, Stage::Failed(_) | Stage::PutOff(_)) {
         call.hear(bank, from, message);
@@ -126,7 +146,7 @@ pub(super) fn handle(bank: &mut Bank, from: BankId, cut: CutId, message: Message
 }
 
 /// Ends the calls that are of no more use, and begins those anew that a new bank must take part in.
-pub(super) fn tend(bank: &mut Bank) {
+pub(super) fn tend(bank: &mut CallsView) {
     for job in Vec::from_iter(bank.suspensions.calls.keys().copied()) {
         let Call { ends_ms, cut, ref terms, ref stage, .. } = bank.suspensions.calls[&job];
         let is_backup = terms.mode == Mode::KeepRunning && *stage == Stage::Whole;
@@ -135,7 +155,7 @@ pub(super) fn tend(bank: &mut Bank) {
         // Otherwise a backup would keep the job from running at the other banks for as long as one is down.
         let is_stuck = is_cutting && !bank.directory.away.is_empty();
         let ends_ms = if let Stage::PutOff(until_ms) = *stage { until_ms } else { ends_ms };
-        let is_over = bank.clock.now_ms() >= ends_ms || terms.are_overtaken(&bank.directory);
+        let is_over = bank.clock.now_ms() >= ends_ms || terms.are_overtaken(bank.directory);
         if is_over || is_stuck || has_ended && !is_backup {
             let_go(bank, job);
         } else if is_cutting && bank.directory.ids().ne(terms.banks.iter().copied()) {
@@ -144,13 +164,13 @@ pub(super) fn tend(bank: &mut Bank) {
     }
 }
 
-fn let_go(bank: &mut Bank, job: JobId) {
+pub(crate) fn let_go(bank: &mut CallsView, job: JobId) {
     bank.suspensions.calls.remove(&job).inspect(|call| call.tell_all(bank, || Message::Drop));
 }
 
 impl Call {
     /// Calls for a new cut.
-    fn begin(bank: &mut Bank, job: JobId, call: u64, ends_ms: u64, terms: Terms) -> Call {
+    fn begin(bank: &mut CallsView, job: JobId, call: u64, ends_ms: u64, terms: Terms) -> Call {
         let cut = CutId { job, home: bank.id, serial: bank.suspensions.called };
         bank.suspensions.called += 1;
         let (awaited, (parts, credit, flaws)) =
@@ -177,7 +197,7 @@ impl Call {
         }
     }
 
-    fn hear(&mut self, bank: &mut Bank, from: BankId, message: Message) {
+    fn hear(&mut self, bank: &mut CallsView, from: BankId, message: Message) {
         match message {
             Message::Spoiled(why) => return self.try_again(bank, why),
             Message::Copied(part, credit) => {
@@ -204,16 +224,16 @@ impl Call {
         }
     }
 
-    fn tell_all(&self, bank: &mut Bank, message: impl Fn() -> Message) {
+    fn tell_all(&self, bank: &mut CallsView, message: impl Fn() -> Message) {
         self.terms.banks.iter().for_each(|&to| send(bank, to, Lane::Credit, self.cut, message()));
     }
 
-    fn fail(&mut self, bank: &mut Bank, reason: String) {
+    fn fail(&mut self, bank: &mut CallsView, reason: String) {
         self.stage = Stage::Failed(reason);
         self.tell_all(bank, || Message::Drop);
     }
 
-    fn try_again(&mut self, bank: &mut Bank, why: Spoiled) {
+    fn try_again(&mut self, bank: &mut CallsView, why: Spoiled) {
         let flaws = match why {
             Spoiled::CutOff => {
                 self.stage = Stage::PutOff(bank.clock.now_ms() + PUT_OFF_MS);

@@ -7,11 +7,11 @@ use allback_protocol::{EscrowId, JobId};
 use serde::{Deserialize, Serialize};
 
 use super::Spoiled;
-use super::reading::{held_by, holders};
-use crate::Bank;
-use crate::bank::escrows::{self, Fate};
-use crate::bank::identities::Identity;
-use crate::bank::task_report::TaskReport;
+use super::reading::{ReadingView, held_by, holders};
+use crate::bank::accounts::task_report::TaskReport;
+use crate::bank::escrows;
+use crate::bank::escrows::Fate;
+use crate::bank::workers::identities::{Identities, Identity};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Witness {
@@ -31,15 +31,16 @@ pub(super) fn missing() -> Spoiled {
 
 impl Witness {
     /// Counts all but the shares in the job's graph, which may be millions.
-    pub fn of(bank: &Bank, job: JobId) -> Witness {
-        let (credit, with_workers) = (bank.ledger.recount(job), hash_held_tasks(bank, job));
+    pub fn of(bank: &ReadingView, job: JobId) -> Witness {
+        let (credit, with_workers) =
+            (bank.ledger.recount(job), hash_held_tasks(bank.identities, job));
         let mut witness = Witness { credit, holders: 0, with_workers, doubt: None };
         let mut count = |credit: Credit| {
             if credit.0 == job {
                 witness.credit.count_held(credit);
             }
         };
-        for identity in workers(bank, job) {
+        for identity in workers(bank.identities, job) {
             identity.tasks.values().for_each(|task| count(task.job.credit()));
             // What a run has sent ahead is left out of the copy, in which that run does not count.
             for staged in identity.staged.values() {
@@ -64,23 +65,25 @@ impl Witness {
     }
 
     /// Whether what is in this escrow belongs in the copy. The understudy of a void one is there instead.
-    pub fn admits(&mut self, bank: &Bank, escrow: Option<EscrowId>) -> bool {
+    pub fn admits(&mut self, bank: &ReadingView, escrow: Option<EscrowId>) -> bool {
         let Some(escrow) = escrow else { return true };
-        let fate = bank.fate(escrow);
+        let fate = bank.escrows.fate(escrow, bank.cancelled, bank.directory);
         match fate {
             Fate::Firm | Fate::Void => {}
             // Its home was at rest, so the news is on its way.
             Fate::Open => _ = self.doubt.get_or_insert(Spoiled::Stirred),
-            Fate::Lost => self.doubt = Some(Spoiled::Hopeless(escrows::why_unknown(bank, escrow))),
+            Fate::Lost => {
+                self.doubt = Some(Spoiled::Hopeless(escrows::why_unknown(bank.directory, escrow)))
+            }
         }
         fate == Fate::Firm
     }
 
     /// Once all is copied: how much more of the job's credit this bank has out than in its part.
-    pub fn conclude(self, bank: &Bank, job: JobId) -> Result<Recount, Spoiled> {
+    pub fn conclude(self, identities: &Identities, job: JobId) -> Result<Recount, Spoiled> {
         if let Some(why) = self.doubt {
             Err(why)
-        } else if self.with_workers != hash_held_tasks(bank, job) {
+        } else if self.with_workers != hash_held_tasks(identities, job) {
             Err(Spoiled::Stirred)
         } else if self.holders != 0 {
             Err(missing())
@@ -90,14 +93,14 @@ impl Witness {
     }
 }
 
-fn workers(bank: &Bank, job: JobId) -> impl Iterator<Item = &Identity> {
-    bank.identities.live.values().filter(move |identity| identity.tasks.sizes().of(job) > 0)
+fn workers(identities: &Identities, job: JobId) -> impl Iterator<Item = &Identity> {
+    identities.live.values().filter(move |identity| identity.tasks.sizes().of(job) > 0)
 }
 
 /// A worker never gives a number to two tasks, and a task's flushes only become more. So no change can undo another.
-fn hash_held_tasks(bank: &Bank, job: JobId) -> u64 {
-    let tasks = holders(bank, job).into_iter().flat_map(|worker| {
-        held_by(bank, job, worker).map(move |(id, task)| (worker, id, task.flushes()))
+fn hash_held_tasks(identities: &Identities, job: JobId) -> u64 {
+    let tasks = holders(identities, job).into_iter().flat_map(|worker| {
+        held_by(identities, job, worker).map(move |(id, task)| (worker, id, task.flushes()))
     });
     let hash =
         |task| allback_protocol::goal::GoalKey::of(&allback_protocol::codec::encode(&task)).low;

@@ -11,7 +11,7 @@
 //!    **whole**. As a second witness, the credit in the parts must be all that the job has out.
 //!
 //! From the first step until the job goes on, it is **fixed**: the bank moves none of its tasks. So workers may die, leave and
-//! join, and none of that stirs it. What they held is [stranded](super::returned) meanwhile.
+//! join, and none of that stirs it. What they held is [stranded](super::workers::returned) meanwhile.
 //!
 //! A worker that is late to hear of the pause may still commit after that. It confirms nothing to its runs until the
 //! pause is over, and by then it has heard if the job has ended.
@@ -20,6 +20,7 @@
 
 mod calls;
 mod credit;
+mod message;
 mod part;
 mod reading;
 #[cfg(test)]
@@ -27,30 +28,33 @@ mod stories;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use allback_credit::{Recount, Share};
+use allback_credit::Share;
 use allback_protocol::commit::Refusal;
 use allback_protocol::limits::PAGE_BYTES;
 use allback_protocol::membership::Removal;
 use allback_protocol::message::Lane;
+use allback_protocol::suspension::CutId;
 use allback_protocol::suspension::records::Page;
-use allback_protocol::suspension::{CutId, CutPart, Mode};
 use allback_protocol::window::Pause;
-use allback_protocol::{BankId, JobId, ScopeId, TableId, codec};
+use allback_protocol::{BankId, JobId, codec};
 use serde::{Deserialize, Serialize};
 
 use self::calls::Call;
-pub(super) use self::calls::{obey, outdate};
+pub(crate) use self::calls::{CallsView, Obeyed, let_go, obey, outdate};
+pub(crate) use self::message::Message;
+pub(crate) use self::message::Spoiled;
+pub(crate) use self::message::Terms;
+pub(crate) use self::part::CutView;
 use self::part::Part;
-use super::Bank;
-use super::blobs::Blobs;
-use super::channel::Item;
-use super::deferred::Budget;
-use super::directory::Directory;
-use super::parts::{MOST_SMALL, Parts};
+use super::budget::Budget;
+use super::exchange::item::Item;
+use super::storage::blobs::Blobs;
+use super::storage::parts::{MOST_SMALL, Parts};
+use super::tasks::job_part::JobParts;
 
 /// The suspensions that a bank takes part in. They are few, so each entry may look at all.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Suspensions {
+pub struct Suspensions {
     /// Those of the jobs whose home this is.
     calls: BTreeMap<JobId, Call>,
     /// How many cuts it has called for.
@@ -60,74 +64,6 @@ pub(crate) struct Suspensions {
     files: Parts,
     /// What the bank has told itself. Empty between entries.
     own: VecDeque<(CutId, Message)>,
-}
-
-/// What banks tell each other about one cut. One that is about any other than the latest is ignored.
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Message {
-    /// From the home: pause the job, and begin this cut in place of any other.
-    Begin(Terms),
-    /// To the home.
-    AtRest,
-    /// From the home: every bank is at rest.
-    Copy,
-    /// To the home of what a page names: keep these tables, and object unless these scopes go on.
-    Named { tables: Vec<TableId>, scopes: Vec<ScopeId> },
-    /// To every bank: all that the sender had for the job in this lane has come.
-    Marker,
-    /// To the home: the sender's part, and how much more of the job's credit it has out than in that.
-    Copied(CutPart, Recount),
-    /// To the home: the sender has no part of this cut.
-    Spoiled(Spoiled),
-    /// From the home: end the pause, and keep the part.
-    GoOn,
-    /// From the home: end the pause, and drop the part.
-    Drop,
-}
-
-/// Why a cut has come to nothing.
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Spoiled {
-    /// The next may well succeed.
-    Stirred,
-    /// It could be by chance, but not again and again.
-    Flawed(String),
-    /// No other should be tried.
-    Hopeless(String),
-    /// The sender has no link to some bank, and would wait for its markers.
-    CutOff,
-}
-
-/// What every bank must know to take part in a cut.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Terms {
-    mode: Mode,
-    banks: Vec<BankId>,
-    /// As [`removals`] gives it.
-    removals: u64,
-}
-
-impl Terms {
-    /// Those of a cut that begins now. None can while accounts are moving to another bank or being recounted.
-    fn now(mode: Mode, directory: &Directory) -> Option<Terms> {
-        let terms =
-            || Terms { mode, banks: directory.ids().collect(), removals: removals(directory) };
-        directory.admits_banks().then(terms)
-    }
-
-    fn grace_ms(&self) -> u64 {
-        if let Mode::Stop { grace_ms } = self.mode { grace_ms.into() } else { 0 }
-    }
-
-    /// Whether a removal has begun since. Every bank then drops the cut by itself, since its home may be gone.
-    fn are_overtaken(&self, directory: &Directory) -> bool {
-        removals(directory) > self.removals
-    }
-}
-
-/// How many hand-overs and write-offs have ever begun.
-fn removals(directory: &Directory) -> u64 {
-    directory.membership().hand_overs + directory.membership().losses() as u64
 }
 
 impl Default for Suspensions {
@@ -145,16 +81,16 @@ impl Default for Suspensions {
 
 impl Suspensions {
     /// The jobs that are paused here, in order.
-    pub(super) fn paused(&self, now_ms: u64) -> Vec<(JobId, Pause)> {
+    pub(crate) fn paused(&self, now_ms: u64) -> Vec<(JobId, Pause)> {
         self.parts.iter().filter_map(|(&job, part)| Some((job, part.pause(now_ms)?))).collect()
     }
 
-    pub(super) fn is_copying(&self) -> bool {
+    pub(crate) fn is_copying(&self) -> bool {
         self.parts.values().any(Part::is_copying)
     }
 
     /// When the bank needs an entry, by its own clock.
-    pub(super) fn due_at(&self, now_ms: u64) -> Option<u64> {
+    pub(crate) fn due_at(&self, now_ms: u64) -> Option<u64> {
         let calls = self.calls.values().map(|call| call.due_at(now_ms));
         self.parts.values().filter_map(Part::due_at).chain(calls).min()
     }
@@ -166,12 +102,12 @@ impl Suspensions {
     }
 
     /// The shares of the tables that are kept for cuts, each with its cut's job.
-    pub(super) fn shares(&self) -> impl Iterator<Item = (JobId, &Share)> {
+    pub(crate) fn shares(&self) -> impl Iterator<Item = (JobId, &Share)> {
         self.parts.iter().flat_map(|(&job, part)| part.tables.values().map(move |it| (job, it)))
     }
 
     /// The portable state has no pages, and moves the tasks on disk. So no cut outlasts a stop.
-    pub(super) fn lose_pages(&mut self) {
+    pub(crate) fn lose_pages(&mut self) {
         if self.files.blobs.count() > 0 {
             self.files = Suspensions::default().files;
         }
@@ -179,7 +115,7 @@ impl Suspensions {
     }
 
     /// Gives up every cut that has pages here, so that no job fails for the room that those take.
-    pub(super) fn make_room(&mut self, bank: BankId) {
+    pub(crate) fn make_room(&mut self, bank: BankId) {
         for part in self.parts.values_mut().filter(|part| !part.pages.is_empty()) {
             let reason = format!("a disk of bank {bank} has no room for a copy of the job");
             part.spoil(Spoiled::Hopeless(reason));
@@ -190,69 +126,68 @@ impl Suspensions {
         &self.files.blobs
     }
 
-    pub(super) fn blobs_mut(&mut self) -> &mut Blobs {
+    pub(crate) fn blobs_mut(&mut self) -> &mut Blobs {
         &mut self.files.blobs
     }
 
-    pub(super) fn remembered(&self) -> usize {
+    pub(crate) fn remembered(&self) -> usize {
         self.calls.len() + self.parts.len()
+    }
+
+    /// Notes an item that has arrived. It stirs its job even if it changes nothing here, and is only passed on.
+    pub(crate) fn note_arrival(&self, item: &Item, parts: &mut JobParts) {
+        let job = match item {
+            _ if self.parts.is_empty() => None,
+            Item::Suspension(..) | Item::Settings(..) => None,
+            Item::Return(credit) => Some(credit.credit().0),
+            item => item.job(),
+        };
+        job.inspect(|&job| parts.stir(job));
     }
 }
 
-/// Notes an item that has arrived. It stirs its job even if it changes nothing here, and is only passed on.
-pub(super) fn note_arrival(bank: &mut Bank, item: &Item) {
-    let job = match item {
-        _ if bank.suspensions.parts.is_empty() => None,
-        Item::Suspension(..) | Item::Settings(..) => None,
-        Item::Return(credit) => Some(credit.credit().0),
-        item => item.job(),
-    };
-    job.inspect(|&job| bank.parts.stir(job));
-}
-
-pub(super) fn handle(bank: &mut Bank, from: BankId, cut: CutId, message: Message) {
+pub(crate) fn handle(bank: &mut CutView, from: BankId, cut: CutId, message: Message) {
     match message {
         Message::AtRest | Message::Copied(..) | Message::Spoiled(_) => {
-            calls::handle(bank, from, cut, message)
+            calls::handle(&mut CallsView!(bank), from, cut, message)
         }
         message => part::handle(bank, cut, message),
     }
 }
 
 /// Copies as much of the parts as one entry may.
-pub(super) fn copy(bank: &mut Bank, budget: &mut Budget) {
+pub(crate) fn copy(bank: &mut CutView, budget: &mut Budget) {
     // A marker for a bank that this entry has removed would never leave.
     part::drop_overtaken(bank);
     for_each_part(bank, |part, bank| part.copy(bank, budget));
 }
 
 /// Takes the steps that an entry has made possible.
-pub(super) fn tend(bank: &mut Bank) {
-    bank.stir_for_cancelled_stranded();
-    loop {
-        calls::tend(bank);
-        part::drop_overtaken(bank);
-        for_each_part(bank, Part::tend);
-        bank.free_stranded();
-        if bank.suspensions.own.is_empty() {
-            return;
-        }
-        while let Some((cut, message)) = bank.suspensions.own.pop_front() {
-            handle(bank, bank.id, cut, message);
-        }
-    }
+pub(crate) fn tend(bank: &mut CutView) {
+    calls::tend(&mut CallsView!(bank));
+    part::drop_overtaken(bank);
+    for_each_part(bank, Part::tend);
 }
 
-fn for_each_part(bank: &mut Bank, mut visit: impl FnMut(&mut Part, &mut Bank)) {
+/// Takes what the bank has told itself, and says whether there was anything.
+pub(crate) fn hear_itself(bank: &mut CutView) -> bool {
+    let has_any = !bank.suspensions.own.is_empty();
+    while let Some((cut, message)) = bank.suspensions.own.pop_front() {
+        handle(bank, bank.id, cut, message);
+    }
+    has_any
+}
+
+fn for_each_part(bank: &mut CutView, mut visit: impl FnMut(&mut Part, &mut CutView)) {
     let mut parts = std::mem::take(&mut bank.suspensions.parts);
     parts.values_mut().for_each(|part| visit(part, bank));
     bank.suspensions.parts = parts;
 }
 
-fn send(bank: &mut Bank, to: BankId, lane: Lane, cut: CutId, message: Message) {
+fn send(bank: &mut CallsView, to: BankId, lane: Lane, cut: CutId, message: Message) {
     if to == bank.id {
         bank.suspensions.own.push_back((cut, message));
-    } else if !bank.removal(to).is_some_and(Removal::is_out) {
+    } else if !bank.directory.removal(to).is_some_and(Removal::is_out) {
         bank.channels.with(to).push(lane, &Item::Suspension(cut, message.into()));
         bank.channels.is_credit_urgent = true;
     }

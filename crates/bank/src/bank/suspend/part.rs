@@ -3,7 +3,8 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
-use allback_credit::Share;
+use allback_catalog::Catalog;
+use allback_credit::{Ledger, Share};
 use allback_protocol::membership::Removal;
 use allback_protocol::message::Lane;
 use allback_protocol::suspension::records::Page;
@@ -13,11 +14,26 @@ use allback_protocol::{AccountId, BankId, ScopeId, TableId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::credit::Witness;
-use super::reading::{self, Cursor};
-use super::{Message, Spoiled, Terms, send};
-use crate::Bank;
-use crate::bank::deferred::Budget;
-use crate::bank::parts::PartId;
+use super::reading::{Cursor, ReadingView};
+use super::{CallsView, Message, Spoiled, Suspensions, Terms, reading, send};
+use crate::bank::accounts::jobs::Jobs;
+use crate::bank::accounts::lemmas::Lemmas;
+use crate::bank::accounts::scopes::Scopes;
+use crate::bank::budget::Budget;
+use crate::bank::deferred::DeferredWork;
+use crate::bank::escrows::Escrows;
+use crate::bank::exchange::channel::Channels;
+use crate::bank::exchange::directory::Directory;
+use crate::bank::exchange::sums::Sums;
+use crate::bank::goals::Goals;
+use crate::bank::lifecycle::cancelled::Cancelled;
+use crate::bank::queue::queues::Queues;
+use crate::bank::shared::Shared;
+use crate::bank::steady_clock::SteadyClock;
+use crate::bank::storage::parts::PartId;
+use crate::bank::tasks::job_part::JobParts;
+use crate::bank::view::view;
+use crate::bank::workers::identities::Identities;
 
 /// A job is not taken to be at rest until it has kept still for this long. Otherwise each of the commits in which
 /// workers hand back its tasks would cost a cut.
@@ -53,11 +69,40 @@ enum Stage {
     Overtaken,
 }
 
+view! {
+    /// What a bank needs for its part of a cut. It reads all of a job, and cannot place or drop a task.
+    pub(crate) struct CutView {
+        copies { id: BankId }
+        reads {
+            clock: SteadyClock,
+            directory: Directory,
+            identities: Identities,
+            queues: Queues,
+            cancelled: Cancelled,
+            escrows: Escrows,
+            shared: Shared,
+            lemmas: Lemmas,
+            goals: Goals,
+            scopes: Scopes,
+            catalog: Catalog,
+        }
+        changes {
+            suspensions: Suspensions,
+            parts: JobParts,
+            jobs: Jobs,
+            ledger: Ledger,
+            deferred: DeferredWork,
+            sums: Sums,
+            channels: Channels,
+        }
+    }
+}
+
 /// Takes a message from the job's home, or from another part.
-pub(super) fn handle(bank: &mut Bank, cut: CutId, message: Message) {
+pub(super) fn handle(bank: &mut CutView, cut: CutId, message: Message) {
     let part = match (bank.suspensions.parts.remove(&cut.job), message) {
         // It has been held up by a removal, and the job may have another home by now.
-        (part, Message::Begin(terms)) if terms.are_overtaken(&bank.directory) => part,
+        (part, Message::Begin(terms)) if terms.are_overtaken(bank.directory) => part,
         (old, Message::Begin(terms)) => Some(Part::begin(bank, cut, terms, old)),
         // The part may be of an earlier cut, if the `Begin` that would have replaced it was overtaken.
         (Some(part), Message::Drop)
@@ -74,20 +119,20 @@ pub(super) fn handle(bank: &mut Bank, cut: CutId, message: Message) {
     bank.suspensions.parts.extend(part.map(|part| (cut.job, part)));
 }
 
-pub(super) fn drop_overtaken(bank: &mut Bank) {
+pub(super) fn drop_overtaken(bank: &mut CutView) {
     // Then it has no workers, and hears no more from the home.
-    let hands_over = bank.removal(bank.id) == Some(Removal::HandingOver);
-    let is_overtaken = |_: &_, part: &mut Part| part.terms.are_overtaken(&bank.directory);
+    let hands_over = bank.directory.removal(bank.id) == Some(Removal::HandingOver);
+    let is_overtaken = |_: &_, part: &mut Part| part.terms.are_overtaken(bank.directory);
     for (job, mut part) in Vec::from_iter(bank.suspensions.parts.extract_if(.., is_overtaken)) {
         part.release(bank);
-        if part.may_end_its_job() && bank.knows(part.cut.home) && !hands_over {
+        if part.may_end_its_job() && bank.directory.get(part.cut.home).is_some() && !hands_over {
             bank.suspensions.parts.insert(job, Part { stage: Stage::Overtaken, ..part });
         }
     }
 }
 
 impl Part {
-    fn begin(bank: &mut Bank, cut: CutId, terms: Terms, old: Option<Part>) -> Part {
+    fn begin(bank: &mut CutView, cut: CutId, terms: Terms, old: Option<Part>) -> Part {
         let (now_ms, begun) = (bank.clock.now_ms(), old.as_ref().and_then(|it| it.grace_ends_ms));
         old.into_iter().for_each(|old| old.end(bank));
         let (witness, markers, pages, tables) = Default::default();
@@ -132,7 +177,7 @@ impl Part {
         self.spoil(Spoiled::Stirred);
     }
 
-    pub fn tend(&mut self, bank: &mut Bank) {
+    pub fn tend(&mut self, bank: &mut CutView) {
         let (job, now_ms) = (self.cut.job, bank.clock.now_ms());
         match self.stage {
             Stage::Settling(_) | Stage::AtRest | Stage::Copying(_) | Stage::Marked
@@ -142,7 +187,7 @@ impl Part {
             }
             Stage::Settling(at_ms) if bank.parts.is_still(job) && now_ms < at_ms => {}
             Stage::Settling(_) if bank.parts.is_still(job) && self.comes_to_rest(bank) => {
-                (self.stage, self.witness) = (Stage::AtRest, Witness::of(bank, job));
+                (self.stage, self.witness) = (Stage::AtRest, Witness::of(&ReadingView!(bank), job));
                 self.grace_ends_ms = Some(now_ms);
                 bank.parts.fix(job);
                 self.tell_home(bank, Message::AtRest);
@@ -167,20 +212,20 @@ impl Part {
         }
     }
 
-    pub fn copy(&mut self, bank: &mut Bank, budget: &mut Budget) {
+    pub fn copy(&mut self, bank: &mut CutView, budget: &mut Budget) {
         // After a stir the cursor may point anywhere.
         while bank.parts.is_still(self.cut.job)
             && !budget.is_spent()
             && let Stage::Copying(cursor) = &mut self.stage
         {
-            match cursor.read(bank, self.cut.job, &mut self.witness, budget) {
+            match cursor.read(&ReadingView!(bank), self.cut.job, &mut self.witness, budget) {
                 Some(page) => self.keep_page(bank, page),
                 None => self.send_markers(bank),
             }
         }
     }
 
-    fn hear(&mut self, bank: &mut Bank, message: Message) {
+    fn hear(&mut self, bank: &mut CutView, message: Message) {
         match (message, &self.stage) {
             (Message::GoOn, _) => {
                 self.grace_ends_ms = None;
@@ -195,22 +240,22 @@ impl Part {
     }
 
     /// Says whether nothing is left to do for the job here, and if so, has all that it has for other banks set out.
-    fn comes_to_rest(&self, bank: &mut Bank) -> bool {
+    fn comes_to_rest(&self, bank: &mut CutView) -> bool {
         let job = self.cut.job;
         let awaits_runs = self.pause(bank.clock.now_ms()) == Some(Pause::Draining)
-            && !reading::holders(bank, job).is_empty();
-        let agrees = Terms::now(self.terms.mode, &bank.directory).as_ref() == Some(&self.terms);
+            && !reading::holders(bank.identities, job).is_empty();
+        let agrees = Terms::now(self.terms.mode, bank.directory).as_ref() == Some(&self.terms);
         // A cancellation could still take that back, and no marker would be behind its credit.
         let has_queued = bank.channels.queued().any(|(_, work)| work.jobs().any(|it| it == job));
-        if awaits_runs || has_queued || !agrees || !reading::is_readable(bank, job) {
+        if awaits_runs || has_queued || !agrees || !reading::is_readable(&ReadingView!(bank), job) {
             return false;
         }
         // Counts that still added up here would be overtaken by the markers.
-        bank.seal(Lane::Credit);
+        bank.sums.seal(Lane::Credit, bank.ledger, bank.directory, bank.channels);
         bank.sums.credit().next().is_none()
     }
 
-    fn keep_page(&mut self, bank: &mut Bank, mut page: Page) {
+    fn keep_page(&mut self, bank: &mut CutView, mut page: Page) {
         if let Page::Job(record) = &page {
             bank.jobs.note_copy(self.cut.job, record.age_ms);
         }
@@ -220,22 +265,30 @@ impl Part {
         page.visit_scopes(|scope| _ = named.entry(home(scope)).or_default().1.insert(scope));
         for (to, (tables, scopes)) in named {
             let (tables, scopes) = (Vec::from_iter(tables), Vec::from_iter(scopes));
-            send(bank, to, Lane::Work, self.cut, Message::Named { tables, scopes });
+            send(
+                &mut CallsView!(bank),
+                to,
+                Lane::Work,
+                self.cut,
+                Message::Named { tables, scopes },
+            );
         }
         self.pages.push(bank.suspensions.files.add(codec::encode(&page).to_vec()));
     }
 
-    fn send_markers(&mut self, bank: &mut Bank) {
+    fn send_markers(&mut self, bank: &mut CutView) {
         self.stage = Stage::Marked;
         // To itself too, since it has yet to read what it has named to itself.
         for &to in &self.terms.banks {
             // A marker travels in its job's turn, but a scope's report may not know its job.
             bank.channels.hurry_unnamed(to);
-            Lane::ALL.into_iter().for_each(|lane| send(bank, to, lane, self.cut, Message::Marker));
+            Lane::ALL
+                .into_iter()
+                .for_each(|lane| send(&mut CallsView!(bank), to, lane, self.cut, Message::Marker));
         }
     }
 
-    fn vouch_for(&mut self, bank: &mut Bank, tables: Vec<TableId>, scopes: &[ScopeId]) {
+    fn vouch_for(&mut self, bank: &mut CutView, tables: Vec<TableId>, scopes: &[ScopeId]) {
         // The members of any other are dropped as soon as their banks hear.
         let goes_on =
             |id: &ScopeId| bank.scopes.job_of(*id).is_some() && !bank.cancelled.contains(id);
@@ -254,8 +307,8 @@ impl Part {
         }
     }
 
-    fn conclude(&mut self, bank: &mut Bank) {
-        match std::mem::take(&mut self.witness).conclude(bank, self.cut.job) {
+    fn conclude(&mut self, bank: &mut CutView) {
+        match std::mem::take(&mut self.witness).conclude(bank.identities, self.cut.job) {
             Ok(credit) => {
                 let (pages, tables) = (self.pages.len() as u64, self.tables.len() as u64);
                 let scope_bytes =
@@ -271,18 +324,18 @@ impl Part {
         }
     }
 
-    fn tell_home(&self, bank: &mut Bank, message: Message) {
-        send(bank, self.cut.home, Lane::Credit, self.cut, message);
+    fn tell_home(&self, bank: &mut CutView, message: Message) {
+        send(&mut CallsView!(bank), self.cut.home, Lane::Credit, self.cut, message);
     }
 
-    fn release(&mut self, bank: &mut Bank) {
+    fn release(&mut self, bank: &mut CutView) {
         bank.parts.stir(self.cut.job);
         bank.parts.unfix(self.cut.job);
         self.pages.drain(..).for_each(|page| bank.suspensions.files.remove(page));
         bank.deferred.give_back(std::mem::take(&mut self.tables).into_values());
     }
 
-    fn end(mut self, bank: &mut Bank) {
+    fn end(mut self, bank: &mut CutView) {
         self.release(bank);
     }
 }

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{self, Excluded, Unbounded};
 
+use allback_credit::Ledger;
 use allback_protocol::limits::PAGE_BYTES;
 use allback_protocol::suspension::records::{self, Page};
 use allback_protocol::task::Output;
@@ -12,14 +13,25 @@ use allback_protocol::{EscrowId, JobId, ScopeId, TaskId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::credit::Witness;
-use crate::Bank;
-use crate::bank::deferred::Budget;
-use crate::bank::job_part::JobPart;
-use crate::bank::ready_queue::ReadyQueue;
-use crate::bank::scopes::{Scope, Stored};
-use crate::bank::task::Task;
-use crate::bank::task_queue::Spot;
-use crate::bank::task_report::Ending;
+use crate::bank::accounts::jobs::Jobs;
+use crate::bank::accounts::lemmas::Lemmas;
+use crate::bank::accounts::scopes::{Scope, Stored};
+use crate::bank::accounts::task_report::Ending;
+use crate::bank::budget::Budget;
+use crate::bank::deferred::DeferredWork;
+use crate::bank::escrows::Escrows;
+use crate::bank::exchange::directory::Directory;
+use crate::bank::goals::Goals;
+use crate::bank::lifecycle::cancelled::Cancelled;
+use crate::bank::queue::queues::Queues;
+use crate::bank::queue::ready_queue::ReadyQueue;
+use crate::bank::queue::task_queue::Spot;
+use crate::bank::shared::Shared;
+use crate::bank::steady_clock::SteadyClock;
+use crate::bank::tasks::job_part::{JobPart, JobParts};
+use crate::bank::tasks::task::Task;
+use crate::bank::view::view;
+use crate::bank::workers::identities::Identities;
 
 /// About what a record takes besides its payloads and references.
 const RECORD_BYTES: usize = 32;
@@ -44,8 +56,31 @@ pub(super) enum Cursor {
     Queued(Option<(ReadyQueue, Spot)>),
 }
 
+view! {
+    /// Every place where a bank keeps anything of a job.
+    pub(crate) struct ReadingView {
+        copies {}
+        reads {
+            clock: SteadyClock,
+            directory: Directory,
+            ledger: Ledger,
+            identities: Identities,
+            queues: Queues,
+            parts: JobParts,
+            cancelled: Cancelled,
+            escrows: Escrows,
+            shared: Shared,
+            deferred: DeferredWork,
+            jobs: Jobs,
+            lemmas: Lemmas,
+            goals: Goals,
+        }
+        changes {}
+    }
+}
+
 /// Whether all that the bank has of the job is where a [`Cursor`] looks. The chores soon put it there.
-pub(super) fn is_readable(bank: &Bank, job: JobId) -> bool {
+pub(super) fn is_readable(bank: &ReadingView, job: JobId) -> bool {
     let is_in_place = |part: &JobPart| {
         let JobPart { queues, unplaced, scopes: _, goals, early_results: _, graph } = part;
         queues.iter().all(|(&id, tasks)| !bank.queues.is_displaced(id) && !tasks.is_untidy())
@@ -62,20 +97,20 @@ pub(super) fn is_readable(bank: &Bank, job: JobId) -> bool {
 }
 
 /// The workers that hold tasks of the job, or have held some that are stranded.
-pub(super) fn holders(bank: &Bank, job: JobId) -> BTreeSet<WorkerId> {
-    let live = bank.identities.live.iter().filter(|(_, it)| it.tasks.sizes().of(job) > 0);
-    live.map(|(&worker, _)| worker).chain(bank.identities.stranded.workers(job)).collect()
+pub(super) fn holders(identities: &Identities, job: JobId) -> BTreeSet<WorkerId> {
+    let live = identities.live.iter().filter(|(_, it)| it.tasks.sizes().of(job) > 0);
+    live.map(|(&worker, _)| worker).chain(identities.stranded.workers(job)).collect()
 }
 
 /// Those tasks of one of them, in no order.
 pub(super) fn held_by(
-    bank: &Bank,
+    identities: &Identities,
     job: JobId,
     worker: WorkerId,
 ) -> impl Iterator<Item = (TaskId, &Task)> {
-    let live = bank.identities.live.get(&worker).into_iter().flat_map(|it| it.tasks.iter());
+    let live = identities.live.get(&worker).into_iter().flat_map(|it| it.tasks.iter());
     let live = live.filter(move |(_, task)| task.job() == job).map(|(&id, task)| (id, task));
-    live.chain(bank.identities.stranded.of(job, worker))
+    live.chain(identities.stranded.of(job, worker))
 }
 
 /// The keys after `last`, or all.
@@ -87,7 +122,7 @@ impl Cursor {
     /// The next page, unless all have been read. The job must have been readable and still since the first.
     pub fn read(
         &mut self,
-        bank: &Bank,
+        bank: &ReadingView,
         job: JobId,
         witness: &mut Witness,
         budget: &mut Budget,
@@ -117,7 +152,7 @@ impl Cursor {
     /// The same, unless all of the present sort have been.
     fn read_sort(
         &mut self,
-        bank: &Bank,
+        bank: &ReadingView,
         job: JobId,
         witness: &mut Witness,
         budget: &mut Budget,
@@ -180,7 +215,8 @@ impl Cursor {
                 Page::Parts(fill(rest, last, |_| RECORD_BYTES, budget)?)
             }
             Cursor::Held(last) => {
-                let tasks = fill(held(bank, job, *last), last, |it| task_bytes(&it.1), budget)?;
+                let tasks =
+                    fill(held(bank.identities, job, *last), last, |it| task_bytes(&it.1), budget)?;
                 Page::Tasks(admitted(tasks, bank, witness))
             }
             Cursor::Queued(next) => {
@@ -219,19 +255,19 @@ fn fill<C, T>(
 type Escrowed<T> = (Option<EscrowId>, T);
 
 /// Leaves out the members of void escrows, and the scopes that they have opened.
-fn admitted<T>(records: Vec<Escrowed<T>>, bank: &Bank, witness: &mut Witness) -> Vec<T> {
+fn admitted<T>(records: Vec<Escrowed<T>>, bank: &ReadingView, witness: &mut Witness) -> Vec<T> {
     records.into_iter().filter(|it| witness.admits(bank, it.0)).map(|it| it.1).collect()
 }
 
 /// The tasks that workers hold, whether they run or not.
 fn held(
-    bank: &Bank,
+    identities: &Identities,
     job: JobId,
     last: Option<(WorkerId, TaskId)>,
 ) -> impl Iterator<Item = ((WorkerId, TaskId), Escrowed<records::Task>)> {
-    let workers = holders(bank, job).into_iter();
+    let workers = holders(identities, job).into_iter();
     workers.filter(move |&it| last.is_none_or(|(last, _)| it >= last)).flat_map(move |worker| {
-        let rest = held_by(bank, job, worker).filter(|&(id, _)| Some((worker, id)) > last);
+        let rest = held_by(identities, job, worker).filter(|&(id, _)| Some((worker, id)) > last);
         let record = move |(id, task): (_, &Task)| {
             ((worker, id), (task.escrow(), task.record(task.scope())))
         };

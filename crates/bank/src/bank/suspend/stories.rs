@@ -9,10 +9,11 @@ use allback_protocol::task::Kind;
 use allback_protocol::{BankId, JobId, WorkerId, codec, membership};
 
 use super::calls::{MOST_CALLS, PATIENCE_MS};
-use super::{Message, Terms};
+use super::{CutView, Message, Terms};
 use crate::Bank;
 use crate::bank::Effect;
-use crate::bank::task::Task;
+use crate::bank::tables::TablesView;
+use crate::bank::tasks::task::Task;
 use crate::command::Command;
 
 const STOP: Mode = Mode::Stop { grace_ms: 0 };
@@ -120,7 +121,7 @@ fn a_retry_or_a_new_program_is_either_in_the_cut_that_ends_a_job_or_refused() {
     let mut home = Home::new();
     let job = home.submit_as("job", Kind::of(allback_protocol::kind::SHIPPED));
     let change = |home: &mut Home, is_program| {
-        let mut shares = vec![home.0.open_table(None)];
+        let mut shares = vec![TablesView!(home.0).open_table(None)];
         let (table, extent) = (shares[0].account(), Default::default());
         let request = if is_program {
             Request::SetProgram { job, table, extent, is_of_load: false }
@@ -239,7 +240,7 @@ fn a_job_that_its_home_may_still_end_stands_though_a_removal_has_begun() {
     [home, third].into_iter().for_each(|id| other.learn(id));
     let cut = CutId { job: JobId::new(home, 0), home, serial: 0 };
     let hear = |other: &mut Home, message| {
-        super::handle(&mut other.0, home, cut, message);
+        super::handle(&mut CutView!(other.0), home, cut, message);
         for _ in 0..3 {
             other.apply(Command::Clock { unix_ms: other.0.events.unix_ms + 20 });
         }
@@ -263,7 +264,7 @@ fn a_pause_that_a_removal_has_overtaken_ends_with_any_later_cut_of_its_home() {
     [home, third].into_iter().for_each(|id| other.learn(id));
     let job = JobId::new(home, 0);
     let hear = |other: &mut Home, serial, message| {
-        super::handle(&mut other.0, home, CutId { job, home, serial }, message);
+        super::handle(&mut CutView!(other.0), home, CutId { job, home, serial }, message);
         for _ in 0..3 {
             other.apply(Command::Clock { unix_ms: other.0.events.unix_ms + 20 });
         }
@@ -316,8 +317,8 @@ fn a_marker_follows_all_that_may_be_of_its_job_and_leaves_the_backlog_of_others_
     use allback_protocol::message::Lane;
     use allback_protocol::task::Place;
 
-    use crate::bank::channel::Item;
-    use crate::bank::task_report::TaskReport;
+    use crate::bank::accounts::task_report::TaskReport;
+    use crate::bank::exchange::item::Item;
 
     const EACH: usize = 40;
     for (own, nameless) in [(5, 0), (0, 100_000)] {
@@ -339,7 +340,7 @@ fn a_marker_follows_all_that_may_be_of_its_job_and_leaves_the_backlog_of_others_
 
         let cut = CutId { job, home, serial: 0 };
         let terms = Terms::now(STOP, &bank.directory).unwrap();
-        super::handle(bank, home, cut, Message::Begin(terms));
+        super::handle(&mut CutView!(bank), home, cut, Message::Begin(terms));
         let (mut before, mut is_marked) = (Vec::new(), false);
         while !is_marked {
             other.apply(Command::Clock { unix_ms: other.0.events.unix_ms + 20 });
@@ -352,7 +353,7 @@ fn a_marker_follows_all_that_may_be_of_its_job_and_leaves_the_backlog_of_others_
                 for item in Vec::<Item>::from_iter(codec::decode_each(items).flatten()) {
                     match item {
                         Item::Suspension(_, it) if matches!(*it, Message::AtRest) => {
-                            super::handle(&mut other.0, home, cut, Message::Copy)
+                            super::handle(&mut CutView!(other.0), home, cut, Message::Copy)
                         }
                         Item::Suspension(..) => is_marked |= lane == Lane::Work,
                         item if lane == Lane::Work && !is_marked => before.push(item.job()),

@@ -10,6 +10,7 @@ use allback_protocol::kind::TaskTypes;
 use allback_protocol::mark::Mark;
 use allback_protocol::membership::{Order, Removal};
 use allback_protocol::message::{BankInfo, Lane, Profile};
+use allback_protocol::names::Matter;
 use allback_protocol::scope::{Continuation, Piece};
 use allback_protocol::status::{JobStatus, Verdict};
 use allback_protocol::suspension::records::Page;
@@ -20,8 +21,8 @@ use allback_protocol::task::{
 };
 use allback_protocol::{BankId, JobId, TableId, TaskId, WorkerId, codec};
 
-use crate::bank::portable;
-use crate::bank::task::Task;
+use crate::bank::tasks::task::Task;
+use crate::bank::{homes, portable};
 use crate::command::Command;
 use crate::{Bank, Rules};
 
@@ -34,7 +35,7 @@ pub struct Story {
     pub cut_off: Option<(usize, usize)>,
     /// Whether all the books are checked after each step.
     pub audits: bool,
-    gone: Option<usize>,
+    pub gone: Vec<usize>,
     wants: Vec<u32>,
     draws: u64,
     unix_ms: u64,
@@ -102,20 +103,30 @@ impl Story {
 
     /// The first bank is home to the job, and its worker has the task `first`.
     pub fn with_banks(banks: usize) -> Story {
+        Story::with_home(banks, 0)
+    }
+
+    /// The same with another bank as its `home`.
+    pub fn with_home(banks: usize, home: usize) -> Story {
         let (job, (cut_off, gone, wants, draws, unix_ms)) =
             (JobId::new(BankId::FIRST, 0), Default::default());
         let mut story =
             Story { banks: Vec::new(), job, cut_off, audits: true, gone, wants, draws, unix_ms };
         (0..banks).for_each(|_| story.add_bank());
+        if home != 0 {
+            story.apply(0, [Command::TendNames]);
+        }
+        let mut names = (0..).map(|n| format!("job{n}"));
+        let name = names.find(|it| homes::check(&story.banks[home], Matter::of(it)).is_ok());
         let (type_name, tables, likeness, keeps_lemmas, parks, call, extra_slots) =
             Default::default();
         #[rustfmt::skip]
         let request = Request::Submit {
-            name: "job".into(), kind: KIND, payload: b"first".into(),
+            name: name.unwrap(), kind: KIND, payload: b"first".into(),
             type_name, tables, likeness, keeps_lemmas, parks, call, extra_slots,
             earliest: Vec::new(), patience_ms: None, sticky: None, options: Default::default(),
         };
-        let Reply::Job(job) = story.ask(0, request) else { panic!("it was refused") };
+        let Reply::Job(job) = story.ask(home, request) else { panic!("it was refused") };
         Story { job, ..story }
     }
 
@@ -279,24 +290,41 @@ impl Story {
 
     /// Takes a bank out of the cluster.
     pub fn remove(&mut self, order: Order, end: Removal) {
+        let bank = self.begin_removal(order, end.is_loss());
+        self.finish_removals(&[bank], end);
+    }
+
+    /// Gives the `order`, and names its bank.
+    pub fn begin_removal(&mut self, order: Order, is_loss: bool) -> BankId {
         let (Order::Retire(bank) | Order::WriteOffBank(bank)) = order else { panic!("no bank") };
         let at = usize::from(bank.0);
-        (self.audits, self.gone) = (false, end.is_loss().then_some(at));
+        self.audits = false;
+        self.gone.extend(is_loss.then_some(at));
         self.ask(0, Request::Remove(order));
-        if !end.is_loss() {
+        if !is_loss {
             self.apply(at, [Command::Fence(self.worker(at))]);
         }
-        for _ in 0..10 {
-            self.gone = self.banks[0].removal(bank).is_some_and(Removal::is_out).then_some(at);
-            let membership = self.banks[0].directory.membership().clone();
-            let news = || [Command::Membership(membership.clone())];
-            self.live().into_iter().for_each(|at| self.enter(at, news()));
-            if self.banks[0].removal(bank) == Some(Removal::Recounting) {
-                self.live().into_iter().for_each(|at| self.enter(at, [Command::Parted(bank)]));
-            }
-            self.apply(0, [Command::HandOver(bank)]);
+        bank
+    }
+
+    /// Has the removal of `bank` go on by one step, if it can.
+    pub fn tend_removal(&mut self, bank: BankId) {
+        let is_out = self.banks[0].removal(bank).is_some_and(Removal::is_out);
+        self.gone.extend(is_out.then_some(usize::from(bank.0)));
+        let membership = self.banks[0].directory.membership().clone();
+        let news = || [Command::Membership(membership.clone())];
+        self.live().into_iter().for_each(|at| self.enter(at, news()));
+        if self.banks[0].removal(bank) == Some(Removal::Recounting) {
+            self.live().into_iter().for_each(|at| self.enter(at, [Command::Parted(bank)]));
         }
-        assert!(self.live().iter().all(|&at| self.banks[at].removal(bank) == Some(end)));
+        self.apply(0, [Command::HandOver(bank)]);
+    }
+
+    pub fn finish_removals(&mut self, banks: &[BankId], end: Removal) {
+        (0..10).flat_map(|_| banks).for_each(|&bank| self.tend_removal(bank));
+        for &bank in banks {
+            assert!(self.live().iter().all(|&at| self.banks[at].removal(bank) == Some(end)));
+        }
         self.audits = true;
     }
 
@@ -362,7 +390,8 @@ impl Story {
     }
 
     pub fn status(&self) -> JobStatus {
-        self.banks[0].job_status(self.job, false).unwrap()
+        let home = self.banks[0].directory.successor(self.job.home());
+        self.banks[usize::from(home.0)].job_status(self.job, false).unwrap()
     }
 
     pub fn finished(&self) -> u64 {
@@ -437,7 +466,7 @@ impl Story {
     }
 
     fn live(&self) -> Vec<usize> {
-        (0..self.banks.len()).filter(|&at| self.gone != Some(at)).collect()
+        (0..self.banks.len()).filter(|&at| !self.gone.contains(&at)).collect()
     }
 
     fn enter<'a>(&mut self, at: usize, commands: impl IntoIterator<Item = Command<'a>>) {

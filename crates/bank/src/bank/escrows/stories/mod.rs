@@ -3,12 +3,13 @@
 //! The workers here draw real marks, so a job that is `Done` has also satisfied its second witness.
 
 mod at_random;
-mod cast;
+pub(crate) mod cast;
 
 use allback_catalog::Change;
 use allback_protocol::commit::{Commit, Flush, Refusal, Reply, Request};
 use allback_protocol::explain::HolderKind;
 use allback_protocol::goal::GoalKey;
+use allback_protocol::limits::{Limit, MAX_RESULTS_BYTES};
 use allback_protocol::membership::{Order, Removal};
 use allback_protocol::standing::{Blame, FailedRun};
 use allback_protocol::status::Verdict;
@@ -483,6 +484,96 @@ fn a_job_fails_if_the_home_of_its_open_escrow_is_written_off() {
     story.expect_nothing_left();
 }
 
+/// The first bank has heard that the escrow is firm. The member's own bank may have.
+#[test]
+fn a_job_outlasts_the_home_of_an_escrow_that_any_other_bank_knows_to_be_firm() {
+    for (has_heard, waits) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut story = Story::new();
+        story.run("first", Run::spawning([at(1, "putter")]));
+        let table = story.put("putter", Run::spawning([at(2, "a")]));
+        assert_eq!(story.await_firm("a"), Reply::Later);
+        let prompts = story.prompts(2);
+        story.cut_off = (!has_heard).then_some((1, 2));
+        story.save(table);
+        story.remove(Order::WriteOffBank(BankId(1)), Removal::WrittenOff);
+        assert!(story.prompts(2) > prompts);
+        if waits {
+            assert_eq!(story.await_firm("a"), Reply::Ok);
+        }
+        story.run("a", Run::default().emitting("a"));
+        assert_eq!(story.results(), ["a"]);
+        story.expect_done(3);
+    }
+}
+
+/// The second order comes before the first recount has begun, while that is stuck, or after it has ended.
+#[test]
+fn firm_escrows_outlast_two_write_offs_however_those_overlap() {
+    for (steps, is_silent, deaf_to) in
+        (0..36).map(|case| (case % 6, case / 6 % 2 == 0, [None, Some(1), Some(2)][case / 12]))
+    {
+        let mut story = Story::with_banks(5);
+        story.run("first", Run::spawning([at(1, "one"), at(2, "two")]));
+        let one = story.put("one", Run::spawning([at(3, "a"), at(4, "b")]));
+        let two = story.put("two", Run::spawning([at(3, "c"), at(4, "d")]));
+        story.cut_off = deaf_to.map(|bank| (bank, 3));
+        [one, two].into_iter().for_each(|table| story.save(table));
+        story.gone.extend(is_silent.then_some(2));
+        let first = story.begin_removal(Order::WriteOffBank(BankId(1)), true);
+        (0..steps).for_each(|_| story.tend_removal(first));
+        story.run("a", Run::default().emitting("a"));
+        let second = story.begin_removal(Order::WriteOffBank(BankId(2)), true);
+        story.tend_removal(second);
+        story.run("d", Run::default().emitting("d"));
+        story.finish_removals(&[first, second], Removal::WrittenOff);
+        assert_eq!(story.verdict(), None, "{steps} {is_silent} {deaf_to:?}");
+        assert_eq!(story.await_firm("c"), Reply::Ok);
+        ["b", "c"].into_iter().for_each(|it| story.run(it, Run::default().emitting(it)));
+        let mut results = story.results();
+        results.sort();
+        assert_eq!(results, ["a", "b", "c", "d"]);
+        story.expect_done(7);
+    }
+}
+
+#[test]
+fn a_firm_escrow_whose_last_member_is_lost_with_its_home_is_forgotten() {
+    let (mut story, table) = opened();
+    story.save(table);
+    story.run("b", Run::default());
+    story.remove(Order::WriteOffBank(BankId(1)), Removal::WrittenOff);
+    assert!(matches!(story.verdict(), Some(Verdict::Failed { .. })));
+    story.expect_nothing_left();
+}
+
+#[test]
+fn a_scope_that_outgrows_its_limit_in_an_escrow_fails_its_job_only_if_that_counts() {
+    for fate in ["firm", "paid", "void"] {
+        let members = scope("inner", [at(2, "a"), at(2, "b")]);
+        let (mut story, table) = opened_in_a_scope(members.chain([at(0, "last")]));
+        for member in ["a", "b"] {
+            let results = vec!["x".repeat(MAX_RESULTS_BYTES / 64); 33];
+            story.run(member, Run { results, ..Run::default() });
+        }
+        assert!(!story.is_known_void("sibling"));
+        match fate {
+            "firm" => story.save(table),
+            "paid" => story.run("last", Run::default()),
+            _ => story.replace_worker(1),
+        }
+        if fate == "void" {
+            story.give_up("last");
+            ["putter", "sibling", "then"].into_iter().for_each(|it| story.run(it, Run::default()));
+            story.expect_done(4);
+        } else {
+            story.held().iter().for_each(|task| story.give_up(task));
+            let Some(Verdict::Failed { reason }) = story.verdict() else { panic!("{fate}") };
+            assert!(reason.ends_with(&Limit::ScopeResults.to_string()), "{reason}");
+            story.expect_nothing_left();
+        }
+    }
+}
+
 /// The job has lost no credit with that bank, so only the members can find out.
 #[test]
 fn no_member_waits_for_ever_for_news_that_was_lost_with_its_bank() {
@@ -494,6 +585,8 @@ fn no_member_waits_for_ever_for_news_that_was_lost_with_its_bank() {
         let prompts = story.prompts(2);
         story.cut_off = Some((1, 2));
         story.save(table);
+        // As if all of the job's credit had left in the lane for work, ahead of the news.
+        story.banks[0].escrows.firm.clear();
         story.remove(Order::WriteOffBank(BankId(1)), Removal::WrittenOff);
         assert!(story.prompts(2) > prompts);
         if waits {

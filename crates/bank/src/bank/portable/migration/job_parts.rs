@@ -8,13 +8,13 @@ use allback_protocol::task::Place;
 use allback_protocol::{AccountId, JobId, ScopeId};
 
 use super::Tree;
-use crate::bank::child_batch::ChildBatch;
-use crate::bank::holdings::TaskHoldings;
-use crate::bank::job_part::JobParts;
-use crate::bank::ready_queue::ReadyQueue;
-use crate::bank::spill::Group;
-use crate::bank::task::Task;
-use crate::bank::task_queue::TaskQueue;
+use crate::bank::queue::holdings::TaskHoldings;
+use crate::bank::queue::ready_queue::ReadyQueue;
+use crate::bank::queue::spill::Group;
+use crate::bank::queue::task_queue::TaskQueue;
+use crate::bank::tasks::child_batch::ChildBatch;
+use crate::bank::tasks::job_part::JobParts;
+use crate::bank::tasks::task::Task;
 
 pub(super) fn gather(bank: &mut Tree) -> io::Result<()> {
     let mut parts = JobParts::default();

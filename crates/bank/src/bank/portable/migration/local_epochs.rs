@@ -44,14 +44,15 @@ fn shares_of_far_epochs_are_freed_and_a_claimed_task_is_kept() -> io::Result<()>
     use allback_protocol::{BankId, WorkerId, codec};
 
     use crate::Bank;
-    use crate::bank::channel::Item;
-    use crate::bank::task::Task;
+    use crate::bank::exchange::item::Item;
+    use crate::bank::tables::TablesView;
+    use crate::bank::tasks::task::Task;
 
     let (mut bank, born) = (Bank::new(BankId::FIRST), WorkerId { bank: BankId(1), serial: 0 });
     let task = Task::first(bank.ledger.open(), Kind(0), Vec::new(), &[], born);
     let claimed = Tree::of(&BTreeMap::from([("Claimed", ((born, 7), 1u64 << 32, &task))]))?;
     bank.channels.with(born.bank).push(Lane::Credit, &Item::Task(Place::Anywhere, task));
-    let held_back = [1, 1u64 << 33].map(|epoch| (epoch, [bank.open_table(None)]));
+    let held_back = [1, 1u64 << 33].map(|epoch| (epoch, [TablesView!(bank).open_table(None)]));
 
     let mut tree = Tree::of(&bank)?;
     tree.at("epochs")?.set("held_back", Tree::of(&BTreeMap::from(held_back))?)?;

@@ -8,7 +8,7 @@ use allback_protocol::JobId;
 use allback_protocol::settings::Stake;
 
 use super::Tree;
-use crate::bank::turns::Turns;
+use crate::bank::queue::turns::Turns;
 
 pub(super) fn enter_jobs(bank: &mut Tree) -> io::Result<()> {
     for (_, roster) in bank.at("parts.rosters.by_queue")?.entries()? {

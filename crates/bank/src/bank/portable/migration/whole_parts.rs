@@ -8,11 +8,11 @@ use allback_protocol::JobId;
 use allback_protocol::goal::GoalKey;
 
 use super::Tree;
-use crate::bank::child_batch::ChildBatch;
-use crate::bank::job_part::JobParts;
-use crate::bank::scopes::{Scopes, Stored};
-use crate::bank::task::Task;
-use crate::bank::task_report::TaskReport;
+use crate::bank::accounts::scopes::{Scopes, Stored};
+use crate::bank::accounts::task_report::TaskReport;
+use crate::bank::tasks::child_batch::ChildBatch;
+use crate::bank::tasks::job_part::JobParts;
+use crate::bank::tasks::task::Task;
 
 pub(super) fn gather(bank: &mut Tree) -> io::Result<()> {
     let mut parts: JobParts = bank.take("parts")?.parse()?;

@@ -54,7 +54,7 @@ fn an_offer_that_waited_keeps_its_credit() -> io::Result<()> {
     use std::collections::BTreeMap;
 
     use crate::Bank;
-    use crate::bank::task_report::TaskReport;
+    use crate::bank::accounts::task_report::TaskReport;
 
     let mut bank = Bank::new(allback_protocol::BankId::FIRST);
     let offer = TaskReport::empty(bank.ledger.open());

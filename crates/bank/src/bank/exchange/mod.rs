@@ -1,0 +1,152 @@
+//! What a bank puts into its channels to other banks, and what it does with what comes out.
+
+pub(crate) mod backlog;
+pub(crate) mod channel;
+pub(crate) mod directory;
+pub(crate) mod item;
+pub(crate) mod job_queues;
+pub(crate) mod pace;
+pub(crate) mod remote_call;
+pub(crate) mod sums;
+
+use allback_protocol::membership::Removal;
+use allback_protocol::message::{BankInfo, Lane, Prefix};
+use allback_protocol::task::Place;
+use allback_protocol::{AccountId, BankId, codec};
+
+use self::item::Item;
+use super::lifecycle::rewind;
+use super::settings::SettingsView;
+use super::suspend::CutView;
+use super::tasks::job_part::Has;
+use super::{Bank, Halt, homes, resume, settings, suspend};
+
+impl Bank {
+    /// Whether sealing the lane would make a batch.
+    pub fn has_unsealed(&self, lane: Lane) -> bool {
+        self.channels.has_unsealed(lane)
+            || lane == Lane::Credit
+                && (self.ledger.has_returns() || self.sums.due(&self.directory).next().is_some())
+    }
+
+    /// A bank that is new must also hear what is being cancelled, which escrows are firm, and who owns goals.
+    pub(crate) fn learn(&mut self, info: BankInfo) {
+        let bank = info.id;
+        let is_new = self.directory.get(bank).is_none();
+        if is_new && self.id == BankId::FIRST && !self.directory.admits_banks() {
+            return;
+        }
+        if self.directory.learn(info) && bank != self.id {
+            let is_home = |job: &&AccountId| self.directory.answers_for(**job);
+            // Of any other it would never hear the end.
+            let is_for_all = |&&it: &&AccountId| {
+                !self.scopes.contains(it) || self.audiences.is_every_bank(it, &self.directory)
+            };
+            for &job in self.cancelled.accounts().iter().filter(is_home).filter(is_for_all) {
+                self.channels.with(bank).push(Lane::Credit, &Item::Cancel(job));
+            }
+            for escrow in self.escrows.own_firm() {
+                self.channels.with(bank).push(Lane::Credit, &Item::Firm(escrow));
+            }
+            for (job, part) in self.parts.with(Has::Owners).filter(|(job, _)| is_home(&job)) {
+                let owners = Item::Owners(job, part.goals.owners.clone());
+                self.channels.with(bank).push(Lane::Credit, &owners);
+            }
+            if let Some(news) = self.windows.said_by(self.id) {
+                self.channels.with(bank).push(Lane::Credit, &Item::Windows(news.clone()));
+            }
+        }
+    }
+
+    pub(crate) fn seal(&mut self, lane: Lane) {
+        self.sums.seal(lane, &mut self.ledger, &self.directory, &mut self.channels);
+    }
+
+    /// Applies another bank's batch, unless it is a repeat or came too early.
+    pub(crate) fn receive(&mut self, from: BankId, lane: Lane, prefix: Prefix, items: &[u8]) {
+        if self.directory.removal(from).is_some_and(Removal::is_out)
+            || !self.channels.receive(from, lane, prefix)
+        {
+            return;
+        }
+        self.totals.credit_messages += u64::from(lane == Lane::Credit);
+        for item in codec::decode_each(items) {
+            match item {
+                Ok(item) => {
+                    self.channels.note_arrival(&item, self.removals.awaits(from, lane));
+                    self.handle_item(from, lane, item);
+                }
+                Err(error) => self.halt = Some(Halt(format!("bank {from} sent a {error}"))),
+            }
+        }
+    }
+
+    pub(crate) fn handle_item(&mut self, from: BankId, lane: Lane, item: Item) {
+        self.suspensions.note_arrival(&item, &mut self.parts);
+        match item {
+            Item::Suspension(cut, message) => {
+                suspend::handle(&mut CutView!(self), from, cut, *message)
+            }
+            Item::Settings(job, message) => {
+                settings::handle(&mut SettingsView!(self), from, job, *message)
+            }
+            Item::Task(Place::Anywhere, task) => self.keep(task),
+            Item::Task(place, task) => self.place_here(place, task),
+            Item::Goal(key, task) => self.receive_goal(key, task),
+            Item::Payload(job, run, message) => self.receive_payload(from, (job, run), message),
+            Item::Owners(job, owners) => self.parts.change(job, |it| it.goals.owners = owners),
+            Item::ForgetGoals(job) => _ = self.goals.close(job, &mut self.parts),
+            Item::SeenKeys(message) => message.handle(self),
+            Item::Embargo(message) => {
+                message.handle(&mut self.loads.embargoes, &mut self.channels, from)
+            }
+            Item::Windows(news) => _ = self.windows.hear(from, news),
+            Item::Cost(job, slot_us) => {
+                self.sums.send_cost(job, slot_us, self.id, &self.directory, &mut self.jobs)
+            }
+            Item::Unfinished(changes) => self.unfinished.hear(from, &changes),
+            Item::HeldBack(share) => self.epochs.hold_back([share]),
+            Item::Forgotten(forgotten) => self.jobs.forgotten.adopt(forgotten),
+            Item::Deleted(deletions) => self.jobs.deleted.adopt(deletions),
+            Item::Rewind(message) => self.at_home(|home| message.handle(home, from)),
+            Item::Names(message) => self.names.handle(self.id, from, message),
+            Item::TaskReport(report) if report.early.is_some() => self.parts.take_early(
+                *report,
+                &self.rules,
+                &mut self.ledger,
+                &mut self.jobs,
+                &mut self.deferred,
+            ),
+            Item::TaskReport(report) => self.send_home(*report),
+            Item::Return(credit) if self.ledger.expects(&credit) => self.ledger.accept(credit),
+            Item::Cancel(account) => self.handle_cancel(account),
+            Item::Spread(scope, bank) => self.audiences.add(
+                scope,
+                bank,
+                &self.scopes,
+                &self.cancelled,
+                &self.directory,
+                &mut self.channels,
+            ),
+            Item::Doom(escrow) => self.escrows.doom(escrow),
+            Item::Firm(escrow) => self.escrows.note_firm(escrow),
+            Item::Forget(account) => {
+                self.cancelled.remove(&account);
+                self.escrows.forget(account);
+            }
+            Item::Pause(job) => self.pauses.begin(job, self.events.unix_ms),
+            Item::Dropping(job) => self.pauses.prolong(job, self.events.unix_ms),
+            Item::SuccessElsewhere(site, sort, share) => {
+                self.standings.note_success_elsewhere(site, sort, share)
+            }
+            Item::Shared(message) => self.handle_graph_message(*message),
+            Item::RemoteCall(remote_call) => self.run_remote_call(remote_call),
+            Item::Return(credit) => {
+                let (account, ..) = credit.credit();
+                let reason = format!("bank {from} returned credit of {account} that is not out");
+                self.halt = Some(Halt(reason));
+            }
+            Item::RemovalMessage(message) => self.handle_removal_message(from, lane, *message),
+        }
+    }
+}
