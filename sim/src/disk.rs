@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use allback_protocol::TableId;
 use allback_protocol::link::Time;
-use allback_protocol::tables::{self, DiskId};
+use allback_protocol::tables::{self, DiskId, Trouble};
 
 use crate::network::address;
 use crate::{Machine, ms};
@@ -26,7 +26,20 @@ pub(crate) struct Disk {
     /// Whether it takes no more copies until its worker starts again.
     pub is_closed: bool,
     pub domain: String,
+    /// How many copies it has room for.
+    pub room: usize,
+    pub crowding: Crowding,
+    /// When it took the place of one that was lost.
+    pub replaced_at: Option<Time>,
     machine: Machine,
+}
+
+/// What has happened to a small disk since its last audit.
+#[derive(Default)]
+pub(crate) struct Crowding {
+    pub has_refused: bool,
+    pub is_demanded: bool,
+    pub has_told_of_demand: bool,
 }
 
 impl Disk {
@@ -42,8 +55,31 @@ impl Disk {
             round: None,
             is_closed: false,
             domain,
+            room: usize::MAX,
+            crowding: Crowding::default(),
+            replaced_at: None,
             machine,
         }
+    }
+
+    /// An empty one in its place.
+    pub fn replacement(&self, id: u64, now: Time) -> Disk {
+        let blank = Disk::new(self.machine, id, self.domain.clone());
+        Disk { room: self.room, replaced_at: Some(now), ..blank }
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.tables.len() < self.room
+    }
+
+    pub fn take(&mut self, table: TableId, now: Time) -> Result<(), Trouble> {
+        if !self.has_room() && !self.tables.contains(&table) {
+            self.crowding.has_refused = true;
+            return Err(Trouble::Full);
+        }
+        self.tables.insert(table);
+        self.taken.insert(table, now);
+        Ok(())
     }
 
     /// Whether word of its copy can no longer be on its way home.

@@ -7,7 +7,6 @@ use allback_protocol::BankId;
 use allback_protocol::membership::{Order, WrittenOff};
 
 use crate::checker::Trust;
-use crate::disk::Disk;
 use crate::network::address;
 use crate::replica::Folder;
 use crate::world::Role;
@@ -228,7 +227,7 @@ impl World {
             Fault::Wipe(machine) => {
                 self.replace_disk(machine, |_| Saved::default());
                 if let Some(disk) = self.shared.disks.borrow_mut().get_mut(&machine) {
-                    let blank = Disk::new(machine, self.shared.rng().u64(..), disk.domain.clone());
+                    let blank = disk.replacement(self.shared.rng().u64(..), now);
                     self.wiped.push(std::mem::replace(disk, blank));
                 }
             }

@@ -36,6 +36,7 @@ mod seeds;
 mod service;
 mod shape;
 mod shared;
+mod small_disks;
 mod storm;
 mod successors;
 mod trace;
@@ -52,6 +53,7 @@ pub use search::{GoalNo, Question, Search};
 pub use seeds::{Failure, run_seeds};
 pub use service::{Delays, Service, service};
 pub use shape::Shape;
+pub use small_disks::small_disks;
 pub use storm::{
     ESCROWS, besiege, dwindle, gamble, garble, haggle, interrupt, outage, relapse, simulate,
     turnover, unaudited,

@@ -54,6 +54,8 @@ pub struct Shape {
     pub copies: usize,
     /// How many failure domains the disks take turns at, unless each is its own.
     pub zones: Option<usize>,
+    /// The domains of the first so many workers' disks, and how many copies each has room for.
+    pub small_disks: Vec<(&'static str, usize)>,
     /// Whether disks keep offering to delete their surplus copies.
     pub has_crowded_disks: bool,
     /// For how long after a disk's worker has died or was paused another may still leave on its strength.
@@ -147,6 +149,7 @@ impl Default for Shape {
             clients: 1,
             copies: 2,
             zones: None,
+            small_disks: Vec::new(),
             has_crowded_disks: false,
             trusts_silence_for: Duration::MAX,
             note_units: 2,
@@ -216,6 +219,7 @@ impl Shape {
             clients: rng.usize(1..=2),
             copies: rng.usize(1..=keepers.min(3)),
             zones: None,
+            small_disks: Vec::new(),
             has_crowded_disks: false,
             trusts_silence_for: Duration::MAX,
             note_units: pick(rng, &[1, 2, 3, u32::MAX]),

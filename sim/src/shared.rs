@@ -50,6 +50,9 @@ pub(crate) struct Shared {
     pub forces_sending_ahead: bool,
     pub forces_checkpoints: bool,
     pub has_crowded_disks: bool,
+    pub has_small_disks: bool,
+    /// Whether clients keep their pins for now, though their jobs have ended.
+    pub keeps_pins: Cell<bool>,
     pub save_rate: Option<u32>,
     pub early_save_time: Option<std::time::Duration>,
     /// When the last of the saves of early puts so far is due to end.
@@ -91,6 +94,8 @@ impl Shared {
             forces_sending_ahead: shape.forces_sending_ahead,
             forces_checkpoints: shape.forces_checkpoints,
             has_crowded_disks: shape.has_crowded_disks,
+            has_small_disks: !shape.small_disks.is_empty(),
+            keeps_pins: Cell::default(),
             save_rate: shape.save_rate,
             early_save_time: shape.early_save_time,
             saves_end_at: Cell::default(),

@@ -86,6 +86,10 @@ impl World {
                 (worker < shape.keepers)
                     .then(|| (machine, Disk::new(machine, rng.u64(..), domain))),
             );
+            if let Some((disk, small)) = disks.get_mut(&machine).zip(shape.small_disks.get(worker))
+            {
+                (disk.domain, disk.room) = (small.0.into(), small.1);
+            }
             first.extend((worker < shape.first_workers).then_some(machine));
             let is_outdated = shape.is_mixed && worker % 2 == 1;
             let size = 1 + u32::from(shape.larger_worker == Some(worker));

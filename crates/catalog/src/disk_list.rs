@@ -27,6 +27,8 @@ pub(crate) struct DiskList {
     /// The same for each machine.
     machines: BTreeMap<String, usize>,
     has_a_machine_in_two_domains: bool,
+    /// Until when each domain is [cramped](DiskList::is_cramped).
+    cramped: BTreeMap<String, Time>,
     /// Whether a disk has come or gone since that was last asked.
     has_changed: bool,
 }
@@ -35,6 +37,8 @@ pub(crate) struct DiskList {
 pub(crate) type DiskOwner = (WorkerId, Disk);
 
 const SHUNNED_FOR: Time = Time::from_secs(5);
+/// Several offers may be lost or late within this time.
+const CRAMPED_FOR: Time = Time::from_secs(20);
 
 impl DiskList {
     pub fn replace(&mut self, bank: BankId, mut owners: Vec<DiskOwner>) {
@@ -137,6 +141,31 @@ impl DiskList {
         &self.staying
     }
 
+    /// How many disks stay in `domain`.
+    pub fn disks_in(&self, domain: &str) -> usize {
+        self.staying.get(domain).copied().unwrap_or(0)
+    }
+
+    pub fn note_cramped(&mut self, domain: String, now: Time) {
+        self.cramped.insert(domain, now + CRAMPED_FOR);
+    }
+
+    /// Whether some table, of any home, has lately lacked `domain` for want of room.
+    pub fn is_cramped(&self, domain: &str) -> bool {
+        self.cramped.contains_key(domain)
+    }
+
+    /// Whether `domain` should keep its room for tables that have no copy there. Among domains of about one size
+    /// none does, or the largest would have twice the load of the others.
+    pub fn is_scarce(&self, domain: &str) -> bool {
+        let disks = self.disks_in(domain);
+        self.is_cramped(domain) || self.staying.values().any(|&other| 2 * other >= 3 * disks)
+    }
+
+    pub fn disks(&self) -> impl Iterator<Item = &Disk> {
+        self.banks.values().flatten().map(|(_, disk)| disk)
+    }
+
     /// The machines on which disks stay.
     pub fn machines(&self) -> impl Iterator<Item = &str> {
         self.machines.keys().map(String::as_str)
@@ -182,6 +211,7 @@ impl DiskList {
     /// Gives the disks that have been shunned for long enough another chance.
     pub fn forgive(&mut self, now: Time) {
         self.shunned.retain(|_, until| now < *until);
+        self.cramped.retain(|_, until| now < *until);
     }
 
     pub fn contains(&self, disk: DiskId) -> bool {

@@ -1,7 +1,7 @@
 //! The one rule for where copies go, which puts, repairs and leaving workers all follow.
 //!
 //! A table wants its copies in as many failure domains as the cluster has, and never all in one. Those that share a
-//! domain want machines of their own.
+//! domain want machines of their own, and leave the room of a small domain to the tables that have no copy there.
 
 use std::collections::BTreeSet;
 
@@ -63,22 +63,39 @@ impl Placement {
         rng: &mut Rng,
         suits: impl Fn(&Disk) -> bool,
     ) -> Option<&'a DiskOwner> {
-        let (need, lacks_a_machine) = (self.need(list, disks), self.lacks_a_machine(list, disks));
-        let spreads =
-            |disk: &Disk| lacks_a_machine && disks.iter().all(|it| it.machine() != disk.machine());
-        let mut apart_by = |place: fn(&Disk) -> &str| {
+        let would_count = self.would_count(list, disks);
+        let mut apart_by = |place: fn(&Disk) -> &str, is_choosy: bool| {
             list.draw(self.bank, rng, |disk| {
                 disks.iter().all(|other| place(other) != place(disk))
+                    && !(is_choosy && (list.is_scarce(&disk.domain) || list.is_shunned(disk.id)))
                     && suits(disk)
-                    && (need.gains(disks.iter().copied(), disk) || spreads(disk))
+                    && would_count(disk)
             })
         };
-        match apart_by(|disk| &disk.domain) {
-            None if need.domains < need.copies => {
-                apart_by(Disk::machine).or_else(|| apart_by(|disk| &disk.address))
-            }
+        let need = self.need(list, disks);
+        match apart_by(|disk| &disk.domain, false) {
+            None if need.domains < need.copies => apart_by(Disk::machine, true)
+                .or_else(|| apart_by(Disk::machine, false))
+                .or_else(|| apart_by(|disk| &disk.address, false)),
             found => found,
         }
+    }
+
+    /// Tells whether a copy on some disk would make a table safer than it is on these `disks`.
+    pub fn would_count(self, list: &DiskList, disks: &[&Disk]) -> impl Fn(&Disk) -> bool {
+        let (need, lacks_a_machine) = (self.need(list, disks), self.lacks_a_machine(list, disks));
+        move |disk| {
+            need.gains(disks.iter().copied(), disk)
+                || lacks_a_machine && disks.iter().all(|it| it.machine() != disk.machine())
+        }
+    }
+
+    /// Whether a table on these `disks` can do without any other copy.
+    pub fn is_enough(self, list: &DiskList, disks: &[&Disk]) -> bool {
+        let need = self.need(list, disks);
+        self.is_informed
+            && need.count(disks.iter().copied()) >= need.copies
+            && !self.lacks_a_machine(list, disks)
     }
 
     /// Whether a table is as safe on these `disks` as all those that stay could make it.

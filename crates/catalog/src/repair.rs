@@ -12,6 +12,7 @@ use fastrand::Rng;
 use crate::disk_list::{DiskList, DiskOwner};
 use crate::placement::Placement;
 use crate::races::{self, Races};
+use crate::refusals::Refusals;
 use crate::{Catalog, Record};
 
 /// Decides which tables need another copy, from where to where, and when their turn comes.
@@ -30,6 +31,7 @@ pub(crate) struct Repairs {
     doubted: BTreeMap<DiskId, Time>,
     /// How the last repair to each disk went, if that was lately.
     paces: BTreeMap<DiskId, Pace>,
+    pub refusals: Refusals,
     races: Races,
     /// The table whose copy is to be raced at this timeout, if two disks are free.
     to_race: Option<TableId>,
@@ -79,6 +81,9 @@ pub(crate) struct RepairOrder {
     is_unheard: bool,
     /// Whether it was given because all its table's other orders were unheard.
     is_stand_in: bool,
+    /// Whether it [moves](crate::moves) a copy. Moves have a window of their own, since the repairs that wait for
+    /// their room would fill a common one.
+    is_move: bool,
 }
 
 /// The live copies of a table that needs another.
@@ -96,7 +101,7 @@ struct Search {
 }
 
 /// A disk starts no repair while it sends or receives this many bytes of others.
-const WINDOW: u64 = 64 << 20;
+pub(crate) const WINDOW: u64 = 64 << 20;
 /// What even the smallest table counts as, for its connection and its fsyncs.
 const MIN_WEIGHT: u64 = WINDOW / 8;
 /// The same while a worker waits to leave. Its notice is short, so its small tables go many at a time.
@@ -207,6 +212,7 @@ impl Repairs {
     /// Notes that these `copies` are on record. A source may answer a routine order with a copy that an
     /// earlier leader had ordered to another disk.
     pub fn finish(&mut self, copies: &Copies) {
+        copies.disks.iter().for_each(|&disk| self.refusals.note_taken(disk, copies.digest.len));
         let is_done = |(_, to): &(_, DiskId), order: &mut RepairOrder| {
             copies.disks.contains(to) || order.urgency == Urgency::Routine
         };
@@ -261,6 +267,50 @@ impl Repairs {
             // Not at once, or a cluster whose disks are all full would do little else.
             order.give_up_at = order.give_up_at.min(order.repeat_at - REPEAT / 2);
         }
+    }
+
+    /// The same if that disk is full.
+    pub fn note_no_room(
+        &mut self,
+        table: TableId,
+        to: DiskId,
+        disk_list: &mut DiskList,
+        now: Time,
+    ) {
+        self.fail(table, to);
+        let Some(order) = self.orders.get_mut(&(table, to)) else { return };
+        self.refusals.note(to, order.bytes, now);
+        // The next disk is tried at once, unless it has come to those that have just failed.
+        if !disk_list.is_shunned(to) {
+            order.give_up_at = now;
+        }
+        disk_list.shun(to, now);
+    }
+
+    pub fn has_order(&self, table: TableId) -> bool {
+        self.orders.range(orders_of(table)).next().is_some()
+    }
+
+    /// Orders the new copy of a move, and returns its weight.
+    pub fn order_move(
+        &mut self,
+        table: TableId,
+        record: &Record,
+        source: &DiskOwner,
+        to: &DiskOwner,
+        now: Time,
+    ) -> u64 {
+        let order = RepairOrder::new(record, source, to, Urgency::Routine, now);
+        let weight = order.weight;
+        self.orders.insert((table, to.1.id), RepairOrder { is_move: true, ..order });
+        weight
+    }
+
+    /// The weight of the moves that each disk takes part in.
+    pub fn load_of_moves(&self) -> BTreeMap<DiskId, u64> {
+        let mut load = RepairLoad::default();
+        self.orders.values().filter(|it| it.is_move).for_each(|it| load.add(it, false, self.now));
+        load.disks
     }
 
     /// Whether a copy of `table` is being made, and has not failed.
@@ -336,7 +386,7 @@ impl Repairs {
         now: Time,
     ) {
         let mut load = RepairLoad::default();
-        for (&(table, _), order) in &self.orders {
+        for (&(table, _), order) in self.orders.iter().filter(|(_, it)| !it.is_move) {
             let is_first = self.heard_orders(table).all(|it| it.began >= order.began)
                 && catalog
                     .get(table)
@@ -370,16 +420,23 @@ impl Repairs {
                 (!is_free(disk), is_doubted, load.of(disk), rng.u8(..))
             };
             let sources = live.counted.iter().chain(&live.leaving);
-            let Some((source, from)) = sources.min_by_key(cost).filter(|it| is_free(&it.1)) else {
+            let Some(source @ (_, from)) = sources.min_by_key(cost).filter(|it| is_free(&it.1))
+            else {
                 continue;
             };
             let urgency = live.urgency();
             let suits = |disk: &Disk| {
                 disk_list.by_disk(disk.id).is_some_and(|it| live.counts(it, disk_list))
             };
+            let would_count = placement.would_count(disk_list, &disks);
+            let may_help = |disk: &Disk| suits(disk) && would_count(disk);
+            self.refusals.forgive_if_none_is_left(disk_list, record.bytes(), may_help);
+            let full = self.refusals.all_full(disk_list, record.bytes(), may_help);
+            self.refusals.demand_room(full.into_iter(), &disks);
             // Orders to a slow disk last longest, and would in the end take all of their source's window.
             let has_turn = |to: &Disk| {
                 is_free(to)
+                    && self.refusals.may_take(to, record.bytes())
                     && !self.orders.contains_key(&(table, to.id))
                     && (urgency == Urgency::Routine || load.between(from, to, urgency) < window / 3)
             };
@@ -404,24 +461,10 @@ impl Repairs {
                 }
                 continue;
             };
-            let least = if live.leaving.is_empty() { MIN_WEIGHT } else { MIN_LEAVING_WEIGHT };
             let order = RepairOrder {
-                source: *source,
-                from: from.id,
-                to: to.clone(),
-                urgency,
-                weight: record.bytes().clamp(least, WINDOW),
-                bytes: record.bytes(),
-                began: now,
-                repeat_at: now,
-                give_up_at: now + PATIENCE,
-                has_failed: false,
-                left: None,
                 is_challenger,
-                is_unheard: false,
-                is_stand_in: self.orders.range(orders_of(table)).next().is_some()
-                    && self.heard_orders(table).next().is_none(),
-                patience: Some(now + lags_after(record.bytes())),
+                is_stand_in: self.has_order(table) && self.heard_orders(table).next().is_none(),
+                ..RepairOrder::new(record, source, to, urgency, now)
             };
             load.add(&order, is_first, now);
             self.orders.insert((table, to.1.id), order);
@@ -520,6 +563,36 @@ impl Repairs {
         let has_source = !disks.is_empty() || !live.leaving.is_empty();
         let expected = if may_wait { copies + expected_back } else { copies };
         (has_source && expected < placement.copies).then_some(live)
+    }
+}
+
+impl RepairOrder {
+    fn new(
+        record: &Record,
+        (source, from): &DiskOwner,
+        to: &DiskOwner,
+        urgency: Urgency,
+        now: Time,
+    ) -> RepairOrder {
+        let least = if urgency == Urgency::Routine { MIN_WEIGHT } else { MIN_LEAVING_WEIGHT };
+        RepairOrder {
+            source: *source,
+            from: from.id,
+            to: to.clone(),
+            urgency,
+            weight: record.bytes().clamp(least, WINDOW),
+            bytes: record.bytes(),
+            began: now,
+            repeat_at: now,
+            give_up_at: now + PATIENCE,
+            has_failed: false,
+            left: None,
+            is_challenger: false,
+            is_unheard: false,
+            is_stand_in: false,
+            is_move: false,
+            patience: Some(now + lags_after(record.bytes())),
+        }
     }
 }
 

@@ -860,6 +860,153 @@ fn no_copy_is_surplus_on_the_strength_of_one_that_leaves_or_does_not_answer() {
     assert_eq!(bank.crowd([3]), []);
 }
 
+/// Disks 0, 4 and 8 last, and those from 12 on are spot machines. Each is on a machine of its own.
+fn with_spot_machines(spots: u64) -> Bank {
+    let mut bank = Bank::new();
+    bank.disk_list((0..3 + spots).map(|n| 4 * n), |n| u64::from(n >= 12));
+    bank.wait(Time::from_secs(2));
+    bank
+}
+
+/// The workers that are told to make room.
+fn demands(actions: &[Action]) -> Vec<u64> {
+    let told = |action: &Action| match action {
+        Action::Send(to, FromCatalog::MakeRoom) => Some(to.serial.into()),
+        _ => None,
+    };
+    actions.iter().filter_map(told).collect()
+}
+
+impl Bank {
+    /// Has all disks but the `roomy` refuse repairs for so long. Returns those that got a copy, and all else that is done.
+    fn refuse_repairs(&mut self, roomy: &[u64], millis: u64) -> (Vec<u64>, Vec<Action>) {
+        let (end, mut copied, mut rest) = (self.now + Time::from_millis(millis), vec![], vec![]);
+        while self.now < end {
+            for action in self.wait(Time::from_millis(50)) {
+                match action {
+                    Action::Send(_, FromCatalog::Repair(table, to, _))
+                        if roomy.contains(&to.id.0) =>
+                    {
+                        self.report_copy(table, to.id.0);
+                        copied.push(to.id.0);
+                    }
+                    Action::Send(from, FromCatalog::Repair(table, to, _)) => {
+                        let refusal = ToCatalog::NoRoom(table, to.id);
+                        self.placer.handle_message(from, refusal, &self.catalog, self.now);
+                    }
+                    _ => rest.push(action),
+                }
+            }
+        }
+        (copied, rest)
+    }
+
+    fn make_room(&mut self, from: u64, tables: &[TableId]) {
+        let offer = ToCatalog::MakingRoom(7, tables.into());
+        self.placer.handle_message(worker(from), offer, &self.catalog, self.now);
+    }
+}
+
+#[test]
+fn a_small_domain_gets_a_second_copy_only_if_the_large_one_cannot_take_it() {
+    let mut bank = with_spot_machines(5);
+    let lasting = |disks: Vec<Disk>| disks.iter().filter(|it| it.id.0 < 12).count();
+    assert!((0..80).all(|n| lasting(bank.place(n % 8 * 4, &[], &[])) == 1));
+    let full = [16, 20, 24, 28].map(|n| (DiskId(n), Trouble::Full));
+    assert_eq!(lasting(bank.place(12, &[], &full)), 2);
+
+    let mut bank = with_spot_machines(5);
+    (0..40).for_each(|serial| bank.save(table(serial), 1000, [0, 12, 999]));
+    let (copied, _) = bank.refuse_repairs(&[4, 8, 16, 20, 24, 28], 5000);
+    assert!(copied.len() == 40 && copied.iter().all(|&disk| disk > 12), "{copied:?}");
+}
+
+#[test]
+fn a_repair_gets_past_any_number_of_full_disks_to_one_with_room_at_another_bank() {
+    let mut bank = Bank::new();
+    bank.disk_list(0..300, |n| n.min(2));
+    bank.disk_list([1000], |_| 2);
+    bank.save(table(0), 1000, [0, 1, 999]);
+    let (copied, rest) = bank.refuse_repairs(&[1000], 20_000);
+    assert_eq!((copied, demands(&rest)), (vec![1000], vec![]));
+}
+
+#[test]
+fn room_is_demanded_only_for_a_table_that_lacks_a_domain_whose_disks_have_all_refused() {
+    let mut bank = with_spot_machines(5);
+    let full = [0, 4, 8].map(|n| (DiskId(n), Trouble::Full));
+    for (refused, told) in [(2, vec![]), (3, vec![0, 4, 8])] {
+        let (table, avoid) = (table(9), full[..refused].into());
+        bank.catalog.open(table);
+        let place = ToCatalog::Place { table, digest: DIGEST, covered: vec![], avoid };
+        assert_eq!(demands(&bank.tell(12, place)), told);
+    }
+
+    bank.save(table(0), 1000, [0, 12, 999]);
+    assert_eq!(demands(&bank.refuse_repairs(&[], 10_000).1), []);
+    bank.save(table(1), 1000, [12, 16, 999]);
+    let told = demands(&bank.refuse_repairs(&[], 10_000).1);
+    assert!(told.len() <= 30 && BTreeSet::from_iter(told) == [0, 4, 8].into());
+    assert_eq!(bank.refuse_repairs(&[4], 5000).0.len(), 2, "a disk is tried again");
+}
+
+#[test]
+fn a_copy_makes_room_only_once_another_domain_has_one_that_is_read_from_its_twin() {
+    let mut bank = with_spot_machines(5);
+    bank.save(table(0), 1000, [0, 4, 12]);
+    bank.save(table(1), 1000, [0, 12, 16]);
+    assert_eq!((bank.crowd([0]), bank.orders(1000)), (vec![], [].into()), "nothing demands it");
+
+    [0, 4].into_iter().for_each(|from| bank.make_room(from, &[table(0), table(1)]));
+    assert_eq!(bank.placer.poll(), None);
+    let orders = Vec::from_iter(bank.orders(500));
+    let [(moved, 4, to @ 16..)] = orders[..] else { panic!("{orders:?}") };
+    bank.report_copy(moved, to);
+    let Some(Action::Propose(shed)) = bank.placer.poll() else { panic!("nothing is deleted") };
+    bank.catalog.apply(shed);
+    assert_eq!(bank.catalog.get(table(0)).unwrap().disks, [4, 12, to].map(DiskId));
+
+    [4, 12, to].into_iter().for_each(|from| bank.make_room(from, &[table(0), table(1)]));
+    assert_eq!(bank.orders(15_000), [].into(), "it does not go back, though both lack room");
+    assert_eq!(bank.placer.remembered(), 1, "only who holds the new copy");
+}
+
+#[test]
+fn a_copy_moves_out_of_a_cramped_domain_to_one_that_its_table_does_not_use() {
+    let mut bank = Bank::new();
+    bank.disk_list(0..8, |n| n / 2);
+    bank.wait(Time::from_secs(2));
+    bank.save(table(0), 1000, [0, 2, 4]);
+    bank.make_room(0, &[table(0)]);
+    assert!(matches!(bank.orders(0).first(), Some((_, 0, 6 | 7))));
+}
+
+#[test]
+fn with_two_domains_only_a_table_that_lacks_one_or_a_copy_is_short_until_a_third_comes() {
+    let mut bank = with_spot_machines(5);
+    let layouts = [[0, 12, 16], [0, 4, 12], [12, 16, 20], [0, 12, 999], [4, 20, 24]];
+    (0..).zip(layouts).for_each(|(serial, disks)| bank.save(table(serial), 1000, disks));
+    bank.wait(Time::from_secs(6));
+    assert_eq!(bank.placer.short_of_copies(&bank.catalog), 2);
+    bank.disk_list((1..8).map(|n| 4 * n), |n| u64::from(n >= 12));
+    assert_eq!(bank.placer.short_of_copies(&bank.catalog), 4);
+    bank.disk_list((0..8).map(|n| 4 * n), |n| n / 12);
+    assert_eq!(bank.placer.short_of_copies(&bank.catalog), 5);
+}
+
+#[test]
+fn a_third_domain_that_has_gone_for_good_is_missed_for_ten_minutes() {
+    let mut bank = with_spot_machines(6);
+    bank.save(table(0), 1000, [0, 12, 16]);
+    bank.disk_list((0..9).map(|n| 4 * n), |n| n / 12);
+    bank.wait(Time::from_secs(1));
+    bank.disk_list((0..6).map(|n| 4 * n), |n| n / 12);
+    for (seconds, short) in [(590, 1), (20, 0)] {
+        bank.wait(Time::from_secs(seconds));
+        assert_eq!(bank.placer.short_of_copies(&bank.catalog), short);
+    }
+}
+
 #[test]
 fn sweeps_of_idle_tables_leave_half_of_a_slow_link_and_tell_every_digest_in_the_end() {
     let (mut bank, tables) = (Bank::new(), 50_000);

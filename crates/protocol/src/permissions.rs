@@ -31,18 +31,20 @@ impl Role {
     /// Whether it may send `message`, provided that its hello has called for such messages.
     pub fn may_send(self, message: &ToBank) -> bool {
         use ToCatalog::{
-            Crowded, GivenUp, Leaving, Lost, RepairFailed, Repairing, Sampled, Saving, Unheard,
-            Verified,
+            Crowded, GivenUp, Leaving, Lost, MakingRoom, NoRoom, RepairFailed, Repairing, Sampled,
+            Saving, Unheard, Verified,
         };
         let is_of_a_disk = matches!(
             message,
             ToBank::ForCatalog {
                 message: Lost(..)
                     | RepairFailed(..)
+                    | NoRoom(..)
                     | Repairing(..)
                     | Unheard(..)
                     | Leaving(..)
                     | Crowded(..)
+                    | MakingRoom(..)
                     | Sampled(..)
                     | Saving { .. }
                     | GivenUp(_)

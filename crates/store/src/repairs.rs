@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use allback_protocol::TableId;
-use allback_protocol::tables::{Copies, Disk, DiskId, ToCatalog, Urgency};
+use allback_protocol::tables::{Copies, Disk, DiskId, ToCatalog, Trouble, Urgency};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -122,7 +122,10 @@ impl Repair {
         };
         let outcome = outcome.map(ToCatalog::Saved).unwrap_or_else(|failure| {
             tracing::debug!("cannot copy table {table} to {}: {failure}", to.address);
-            ToCatalog::RepairFailed(*table, to.id)
+            match failure.trouble() {
+                Trouble::Full => ToCatalog::NoRoom(*table, to.id),
+                _ => ToCatalog::RepairFailed(*table, to.id),
+            }
         });
         self.is_over.store(true, Relaxed);
         (node.homes.send)(table.home(), outcome);

@@ -2,6 +2,8 @@
 //!
 //! The disk offers its copies to their homes in a **round**. It must not delete one that a home may count again,
 //! so an audit ends the round, and a copy that another node has lately been told of is left out.
+//!
+//! If a home **demands** room, the disk says so with its offer, and homes make copies surplus by moving them.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +30,9 @@ pub(crate) struct Surplus {
 struct Offer {
     /// There is at most one between two audits.
     round: Option<u64>,
+    /// Whether room has been demanded since the last audit, and whether the homes have been told.
+    is_demanded: bool,
+    has_told_of_demand: bool,
     audits: usize,
     /// The copies that have been taken since the last regular audit, and in the period before.
     taken: [FxHashSet<TableId>; 2],
@@ -51,9 +56,15 @@ impl Surplus {
         }
     }
 
+    pub fn note_demand(&self) {
+        self.offer.lock().is_demanded = true;
+        self.lacks_room.notify_one();
+    }
+
     pub fn begin_audit(&self) -> Auditing<'_> {
         let offer = &mut *self.offer.lock();
         (offer.round, offer.audits) = (None, offer.audits + 1);
+        (offer.is_demanded, offer.has_told_of_demand) = (false, false);
         Auditing(self)
     }
 
@@ -67,11 +78,12 @@ impl Surplus {
     pub async fn offer_for_ever(&self, folder: &Folder, send: &SendHome) {
         loop {
             self.lacks_room.notified().await;
-            let Some((round, mut tables)) = self.begin_round(folder) else { continue };
+            let Some((round, is_demanded, mut tables)) = self.next_offer(folder) else { continue };
+            let offer = if is_demanded { ToCatalog::MakingRoom } else { ToCatalog::Crowded };
             tables.sort_unstable();
             let homes = tables.chunk_by(|a, b| a.home() == b.home());
             for part in homes.flat_map(|tables| tables.chunks(MAX_LISTED)) {
-                send(part[0].home(), ToCatalog::Crowded(round, part.to_vec()));
+                send(part[0].home(), offer(round, part.to_vec()));
                 sleep(PAUSE).await;
             }
         }
@@ -86,12 +98,15 @@ impl Surplus {
         }
     }
 
-    fn begin_round(&self, folder: &Folder) -> Option<(u64, Vec<TableId>)> {
+    /// A round has one offer, and one more if a demand comes after that.
+    fn next_offer(&self, folder: &Folder) -> Option<(u64, bool, Vec<TableId>)> {
         let mut offer = self.offer.lock();
-        (offer.audits == 0 && offer.round.is_none()).then(|| {
+        let is_news = offer.round.is_none() || offer.is_demanded && !offer.has_told_of_demand;
+        (offer.audits == 0 && is_news).then(|| {
             let mut tables = folder.tables();
             tables.retain(|table| offer.is_old(table));
-            (*offer.round.insert(fastrand::u64(..)), tables)
+            offer.has_told_of_demand = offer.is_demanded;
+            (*offer.round.get_or_insert_with(|| fastrand::u64(..)), offer.is_demanded, tables)
         })
     }
 }
@@ -119,7 +134,7 @@ async fn no_copy_is_deleted_that_its_home_may_count_again() {
     let folder = Arc::new(Folder::open(dir.path(), 0).unwrap().0);
     let is_deleted_after = |meanwhile: &dyn Fn()| {
         drop(surplus.begin_audit());
-        let (round, _) = surplus.begin_round(&folder).unwrap();
+        let (round, ..) = surplus.next_offer(&folder).unwrap();
         meanwhile();
         surplus.delete(&folder, round, vec![table]);
         !folder.contains(table)
@@ -129,5 +144,19 @@ async fn no_copy_is_deleted_that_its_home_may_count_again() {
     assert!(!is_deleted_after(&|| surplus.age()), "word of it may still be on its way");
     assert!(is_deleted_after(&|| surplus.age()));
     let _auditing = surplus.begin_audit();
-    assert!(surplus.begin_round(&folder).is_none());
+    assert!(surplus.next_offer(&folder).is_none());
+}
+
+#[tokio::test]
+async fn a_demand_for_room_is_passed_on_once_in_the_round_that_is_open() {
+    let (dir, surplus) = (tempfile::tempdir().unwrap(), Surplus::default());
+    let folder = Folder::open(dir.path(), 0).unwrap().0;
+    let next = || surplus.next_offer(&folder).map(|(round, is_demanded, _)| (round, is_demanded));
+    let Some((round, false)) = next() else { panic!("no plain offer") };
+    for expected in [Some((round, true)), None] {
+        surplus.note_demand();
+        assert_eq!(next(), expected);
+    }
+    drop(surplus.begin_audit());
+    assert!(matches!(next(), Some((_, false))), "a demand ends with its round");
 }

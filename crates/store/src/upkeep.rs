@@ -55,6 +55,7 @@ pub(crate) async fn obey_homes(
                     node.surplus.delete(folder, round, tables);
                 }
             }
+            FromCatalog::MakeRoom => node.surplus.note_demand(),
             FromCatalog::Released(..) => {}
             FromCatalog::Sample(sample) => {
                 drop(tokio::spawn(samples.clone().answer(node.clone(), sample)))

@@ -157,6 +157,9 @@ impl Identity {
             _ = self.map(&self.unless_deleted(job, kept)?).await;
         }
 
+        if self.shared.keeps_pins.get() {
+            self.until(|_| (!self.shared.keeps_pins.get()).then_some(())).await;
+        }
         if let Some(table) = self.pinned(diary).await {
             let (name, ..) = diary.borrow_mut().pin.take()?;
             self.unpin(name).await;

@@ -19,9 +19,10 @@ use fastrand::Rng;
 use self::judge::Growth;
 use self::leaving::Releases;
 use self::unsaved::UnsavedTables;
-use crate::census::Census;
+use crate::census::{Census, Standard};
 use crate::disk_list::{DiskList, DiskOwner};
 use crate::missed::Missed;
+use crate::moves::Moves;
 use crate::placement::Placement;
 use crate::proofs::Proofs;
 use crate::repair::Repairs;
@@ -37,6 +38,7 @@ pub struct Placer {
     rng: Rng,
     disk_list: DiskList,
     repairs: Repairs,
+    moves: Moves,
     missed: Missed,
     shortage: Shortage,
     /// What the last whole sweep counted. Before the first, every table that was there at the start:
@@ -44,6 +46,7 @@ pub struct Placer {
     census: Option<Census>,
     /// A later one, and when it takes that one's place. Until then disks may say that they lack what it has counted on.
     next_census: Option<(Census, Time)>,
+    standard: Standard,
     /// How many tables were open at the last timeout.
     tables: u64,
     /// Who may hold bytes of each open table that its record does not show, and since when.
@@ -125,10 +128,12 @@ impl Placer {
             rng: Rng::with_seed(seed),
             disk_list: DiskList::default(),
             repairs: Repairs::default(),
+            moves: Moves::default(),
             missed: Missed::default(),
             shortage: Shortage::default(),
             census: None,
             next_census: None,
+            standard: Standard::default(),
             tables: 0,
             holders: BTreeMap::new(),
             trees: BTreeMap::new(),
@@ -246,6 +251,9 @@ impl Placer {
             | ToCatalog::Contents { table, .. } => _ = self.look_up(from, table, catalog),
             ToCatalog::Audit { saved, cached } => self.audit(from, saved, cached, catalog, now),
             ToCatalog::RepairFailed(table, to) => self.repairs.fail(table, to),
+            ToCatalog::NoRoom(table, to) => {
+                self.repairs.note_no_room(table, to, &mut self.disk_list, now)
+            }
             ToCatalog::Repairing(table, to, sent) => {
                 self.repairs.prolong(table, from, now);
                 self.repairs.note_headway(table, to, sent, now);
@@ -263,7 +271,10 @@ impl Placer {
                 }
             }
             ToCatalog::Lost(disk, tables) => self.lose(from, disk, tables, catalog),
-            ToCatalog::Crowded(round, tables) => self.shed(from, round, tables, catalog),
+            ToCatalog::Crowded(round, tables) => self.take_offer(from, round, tables, catalog),
+            ToCatalog::MakingRoom(round, tables) => {
+                self.make_room(from, round, tables, catalog, now)
+            }
             ToCatalog::Leaving(round, tables) => self.hand_over(from, round, tables, catalog, now),
             ToCatalog::Verified(table) => {
                 self.note_proof(from, table, catalog);
@@ -304,6 +315,7 @@ impl Placer {
         let changed = match change {
             Change::Saved(copies) => {
                 self.repairs.finish(copies);
+                self.finish_move(copies.table, catalog);
                 self.announced.remove(&copies.table);
                 if catalog.get(copies.table).is_some_and(|record| record.covers(copies)) {
                     for &disk in &copies.disks {
@@ -365,6 +377,7 @@ impl Placer {
         catalog.leaving.iter().for_each(|&worker| self.disk_list.note_leaving(worker));
         self.growth.watch(&self.disk_list, now);
         self.disk_list.forgive(now);
+        self.standard.watch(self.placement, &self.disk_list, now);
         self.missed.forget_old(now);
         self.unsaved.tick(now);
         self.shortage.forget_old(now);
@@ -420,14 +433,16 @@ impl Placer {
         self.shortage.need()
     }
 
-    /// How many saved tables have live copies in too few failure domains. Until a sweep has seen the
+    /// How many saved tables have too few live copies, or have them in too few failure domains. Until a sweep has seen the
     /// last change, it may say too many.
     pub fn short_of_copies(&self, catalog: &Catalog) -> u64 {
         if self.census.as_ref().is_some_and(|it| it.banks_inherited != catalog.banks_inherited()) {
             return catalog.len() as u64;
         }
-        let counted = self.census.as_ref().map_or(0, |it| it.at_most(&self.disk_list));
-        let since = self.next_census.as_ref().map_or(0, |(it, _)| it.at_most(&self.disk_list));
+        let need = self.standard.need(self.placement, &self.disk_list);
+        let at_most = |census: &Census| census.at_most(need, &self.disk_list);
+        let counted = self.census.as_ref().map_or(0, at_most);
+        let since = self.next_census.as_ref().map_or(0, |(it, _)| at_most(it));
         counted.max(since).max(self.sweep.census.short).min(self.tables)
     }
 
@@ -435,7 +450,7 @@ impl Placer {
     pub fn remembered(&self) -> usize {
         let lists = self.holders.len() + self.trees.len() + self.savers.len() + self.frees.len();
         let puts = self.announced.len() + self.unsaved.len() + self.trials.len();
-        lists + puts + self.repairs.remembered()
+        lists + puts + self.repairs.remembered() + self.moves.remembered()
     }
 
     /// The next thing to do.
@@ -506,6 +521,9 @@ impl Placer {
             };
             let is_needless = |disk: &Disk| !list.stays(disk.id) && unfit.clone().any(only_lags);
             let Some((worker, disk)) = owner.filter(|(_, disk)| !is_needless(disk)) else {
+                let full = avoid.iter().filter(|(_, trouble)| *trouble == Trouble::Full);
+                let full = full.filter_map(|&(disk, _)| list.by_disk(disk));
+                self.repairs.refusals.demand_room(full, &disks);
                 if unfit.clone().all(|(_, trouble)| trouble != Trouble::Slow) {
                     let unfit = unfit.map(|(disk, trouble)| (disk.address.clone(), trouble));
                     let domains = Redundancy::full(need.copies).count(disks.iter().copied());
@@ -639,9 +657,9 @@ impl Placer {
             let Some(record) = self.look_up(from, table, catalog) else { continue };
             if record.disks.contains(&disk) {
                 lost.push(table);
-                let full = Redundancy::full(self.placement.copies);
+                let need = self.standard.need(self.placement, &self.disk_list);
                 let others = self.disk_list.staying_among(&record.disks).into_iter();
-                if full.count(others.filter(|it| it.id != disk)) < full.copies {
+                if need.count(others.filter(|it| it.id != disk)) < need.copies {
                     self.counts_of(table).for_each(|census| census.short += 1);
                 }
             } else if self.keepers(record, disk).is_some() {
@@ -706,9 +724,9 @@ impl Placer {
                 None => absent.push(disk),
             }
         }
-        let full = Redundancy::full(self.placement.copies);
-        let is_short = full.count(self.disk_list.staying_among(&record.disks)) < full.copies;
-        self.sweep.census.short += u64::from(is_short && record.digest.is_some());
+        let need = self.standard.need(self.placement, &self.disk_list);
+        let disks = self.disk_list.staying_among(&record.disks);
+        let is_short = record.digest.is_none() || self.sweep.census.count(need, &disks);
         let staying = record.disks.iter().filter(|&&it| !is_short && self.disk_list.stays(it));
         for &(worker, _) in staying.filter_map(|&disk| self.disk_list.by_disk(disk)) {
             self.sweep.census.rely_on(worker);
@@ -729,8 +747,9 @@ impl Placer {
     }
 
     fn repair(&mut self, catalog: &Catalog, now: Time) {
-        let Placer { repairs, placement, disk_list, rng, .. } = self;
+        let Placer { repairs, moves, placement, disk_list, rng, .. } = self;
         repairs.watch(catalog, *placement, disk_list);
+        moves.advance(repairs, catalog, *placement, disk_list, rng, now);
         for (table, order) in repairs.orders(catalog, *placement, disk_list, rng, now) {
             let (owner, disk) = order.to;
             self.holders.entry(table).or_default().insert(owner, now);
@@ -739,6 +758,8 @@ impl Placer {
                 FromCatalog::Repair(table, disk, order.urgency),
             ));
         }
+        let demands = repairs.refusals.tick(now).into_iter();
+        self.actions.extend(demands.map(|worker| Action::Send(worker, FromCatalog::MakeRoom)));
     }
 
     fn answer(&mut self, to: WorkerId, table: TableId, answer: Answer) {

@@ -3,6 +3,7 @@
 //! The copy goes off the record first, through the log. So no leaving worker is released on its strength, and no
 //! other copy is deleted on it.
 
+use allback_protocol::link::Time;
 use allback_protocol::tables::{DiskId, FromCatalog};
 use allback_protocol::{TableId, WorkerId};
 
@@ -10,14 +11,43 @@ use super::{Action, Placer};
 use crate::{Catalog, Change, Record, Shedding};
 
 impl Placer {
-    /// Takes the disk of `worker` off the records of those `tables` that can do without it.
-    pub(super) fn shed(
+    /// Takes the offer of a disk from which room is demanded. What is not surplus may [move](crate::moves).
+    pub(super) fn make_room(
+        &mut self,
+        worker: WorkerId,
+        round: u64,
+        tables: Vec<TableId>,
+        catalog: &Catalog,
+        now: Time,
+    ) {
+        let Some(owner) = self.disk_list.by_worker(worker).cloned() else { return };
+        let records = tables.iter().filter_map(|&table| Some((table, catalog.get(table)?)));
+        self.moves.note_offer(&owner, round, records, &self.disk_list, now);
+        self.disk_list.note_cramped(owner.1.domain, now);
+        self.take_offer(worker, round, tables, catalog);
+    }
+
+    /// Takes the offer of a disk that has refused a copy.
+    pub(super) fn take_offer(
         &mut self,
         worker: WorkerId,
         round: u64,
         tables: Vec<TableId>,
         catalog: &Catalog,
     ) {
+        self.moves.note_round(worker, round);
+        self.shed(worker, round, tables, catalog);
+    }
+
+    /// Has the old copy of `table` deleted, if the one that has just been recorded takes its place.
+    pub(super) fn finish_move(&mut self, table: TableId, catalog: &Catalog) {
+        if let Some((worker, round)) = self.moves.offerer(table) {
+            self.shed(worker, round, vec![table], catalog);
+        }
+    }
+
+    /// Takes the disk of `worker` off the records of those `tables` that can do without it.
+    fn shed(&mut self, worker: WorkerId, round: u64, tables: Vec<TableId>, catalog: &Catalog) {
         let Some(disk) = self.disk_list.by_worker(worker).map(|(_, disk)| disk.id) else { return };
         let with_keepers = |table| {
             let record = catalog.get(table).filter(|record| record.disks.contains(&disk))?;
@@ -54,10 +84,7 @@ impl Placer {
     pub(super) fn keepers(&self, record: &Record, disk: DiskId) -> Option<Vec<DiskId>> {
         let mut others = self.disk_list.reliable_among(&record.disks);
         others.retain(|other| other.id != disk);
-        let need = self.placement.need(&self.disk_list, &others);
-        let is_enough = self.placement.is_informed
-            && need.count(others.iter().copied()) >= need.copies
-            && !self.placement.lacks_a_machine(&self.disk_list, &others);
+        let is_enough = self.placement.is_enough(&self.disk_list, &others);
         is_enough.then(|| others.iter().map(|other| other.id).collect())
     }
 }

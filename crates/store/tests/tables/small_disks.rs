@@ -3,7 +3,7 @@
 use std::ffi::CString;
 use std::fs;
 use std::io::Write;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use allback_protocol::task::Kind;
@@ -127,4 +127,33 @@ fn the_younger_of_two_writers_whose_files_keep_out_each_others_copies_is_in_the_
             () = tokio::time::sleep(Duration::from_secs(60)) => panic!("neither gives way"),
         }
     });
+}
+
+#[tokio::test]
+async fn a_full_domain_moves_its_second_copies_for_a_put_that_lacks_it() {
+    let make_room = async |len: usize| {
+        let (cluster, mut nodes) = (Cluster::new(), Vec::new());
+        let options = |name: &str, disk_budget| {
+            let domain = Some(name.trim_end_matches(char::is_numeric).into());
+            Options { domain, disk_budget, ..cluster.options(name) }
+        };
+        let room = Some(len as u64 * 3 / 2);
+        for (name, budget) in [("lasting1", room), ("lasting2", room), ("spot1", None)] {
+            nodes.push(cluster.start(options(name, budget)).await);
+        }
+        let client = cluster.client().await;
+        let old = cluster.put(&client, len).await;
+        let _second_spot = cluster.start(options("spot2", None)).await;
+
+        let new = Table::new(cluster.open(), len);
+        let put = async { while client.store.save(new.id, new.bytes.clone()).await.is_err() {} };
+        tokio::time::timeout(Duration::from_secs(90), put).await.expect("no room was made");
+        within(30, "the deletion", || cluster.sound_copies(&old) == 3).await;
+        for table in [old, new] {
+            let is_lasting = |file: &&PathBuf| file.to_string_lossy().contains("/lasting");
+            assert_eq!(cluster.files(table.id).iter().filter(is_lasting).count(), 1);
+            table.read(&client).await;
+        }
+    };
+    tokio::join!(make_room(100_000), make_room(2 * MB));
 }
