@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from importlib import metadata
 from pathlib import Path
 
-from contained import RunFailed, adopt_orphans, run_contained
+from contained import RunFailed, run_contained
 
 HERE = Path(__file__).resolve().parent
 
@@ -64,10 +64,13 @@ def main() -> int:
     cores = sorted(os.sched_getaffinity(0))[: args.cores]
     if len(cores) < args.cores:
         sys.exit(f"only {len(cores)} cores are available: pass --cores {len(cores)}")
+    try:
+        run_contained(["true"], HERE, args.timeout)
+    except RunFailed as error:
+        sys.exit(f"nothing was run, since a run cannot be cut off from the network here: {error}")
     entries = list(plan(args))
 
     os.sched_setaffinity(0, cores)
-    adopt_orphans()
     for number in (signal.SIGTERM, signal.SIGHUP):
         signal.signal(number, lambda number, _: sys.exit(128 + number))
     # In turns, so that a change in the machine's load touches all systems alike.

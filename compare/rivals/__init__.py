@@ -10,6 +10,11 @@ import os
 import sys
 import time
 
+from contained import ensure_contained
+
+# No rival is even imported where it could reach a network.
+ensure_contained()
+
 CORES = len(os.sched_getaffinity(0))
 FAN_OUT = 10
 WARM_UP_TASKS = {"tree": 2_000, "chain": 100}

@@ -1,7 +1,5 @@
 """Ray. No task blocks in `ray.get`, which would take a new worker process for each waiting parent."""
 
-import os
-
 import ray
 
 from rivals import CORES, children, measure
@@ -64,7 +62,6 @@ def count(root):
 
 
 if __name__ == "__main__":
-    os.environ["RAY_USAGE_STATS_ENABLED"] = "0"
     ray.init(
         address="local",
         num_cpus=CORES,
