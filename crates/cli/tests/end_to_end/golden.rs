@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 use crate::harness::*;
 use crate::stops::expect_voters;
-use crate::{annex, attic, estate, wing};
+use crate::{annex, attic, cellar, estate, wing};
 
 /// The replica whose folder is as the old release left it, without a stop.
 pub const UNSTOPPED: &str = "bank-1-2";
@@ -40,6 +40,30 @@ fn the_backups_of_every_earlier_release_can_be_restored() {
         let restored = run(allback("restore --json --name one --dir").args([&cluster, &backup]));
         assert_eq!(restored.json(), json!({ "replicas": 5, "workers": 2 }));
         finish(&archive, &turn);
+    }
+}
+
+#[test]
+fn open_escrows_and_a_protected_job_of_an_earlier_release_finish_exactly() {
+    finish_cellars(false);
+}
+
+#[test]
+fn a_protected_job_goes_back_to_the_backup_that_an_earlier_release_made() {
+    finish_cellars(true);
+}
+
+fn finish_cellars(are_disks_lost: bool) {
+    for archive in archives_in("golden/cellars") {
+        let turn = Turn::take();
+        let cluster = unpack(&archive, &turn);
+        for worker in (0..3).filter(|_| are_disks_lost) {
+            fs::remove_dir_all(cluster.join(format!("worker-{worker}"))).unwrap();
+        }
+        let up = Up::with_test_tasks(&turn, "--slots 4");
+        let client = up.client();
+        cellar::check(&client, &turn.path("place"), are_disks_lost.into());
+        up.expect_no_tables(&client);
     }
 }
 
@@ -84,7 +108,12 @@ fn finish(archive: &Path, turn: &Turn) {
 }
 
 fn archives() -> Vec<PathBuf> {
-    let files = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden")).unwrap();
+    archives_in("golden")
+}
+
+fn archives_in(folder: &str) -> Vec<PathBuf> {
+    let files =
+        fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests").join(folder)).unwrap();
     let mut archives = Vec::from_iter(files.map(|it| it.unwrap().path()));
     archives.retain(|it| it.extension().is_some_and(|it| it == "xz"));
     assert!(!archives.is_empty());

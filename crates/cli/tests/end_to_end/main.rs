@@ -9,6 +9,7 @@ mod bad_input;
 mod bounds;
 mod browser;
 mod bursts;
+mod cellar;
 mod checkpoints;
 mod cleanups;
 mod cloud_notice;

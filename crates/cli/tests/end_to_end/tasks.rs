@@ -38,6 +38,7 @@ fn worker_program() {
             .task::<crate::annex::Annex>()
             .task::<crate::wing::Wing>()
             .task::<crate::attic::Attic>()
+            .task::<crate::cellar::Cellar>()
             .task::<crate::table_ids::Census>()
             .task::<crate::absent_homes::Bidder>()
             .task::<crate::hard_suspends::Hoard>()
