@@ -37,7 +37,7 @@ Each that is **shown** failed in ten runs of ten, and passed without its trigger
 | [Children of runs that never count](window.md#children-of-runs-that-never-count) fail a job. | untried | It needs 1 GiB of partly sent scopes. |
 | An `Away` task [waits behind the only other worker's task](bugs/away-tasks-fed-back-to-their-parent.md). | untried | This and the next three need a new Rust program. |
 | A draining worker stays for a table that a cancelled Rust run holds. | untried | |
-| Holding a Rust task for memory gives it `EINTR`. | untried | By reading it can: `SA_RESTART` does not cover `poll`. |
+| Holding a Rust task for memory gives it `EINTR`. | [fixed](bugs/held-task-got-eintr.md) | `SA_RESTART` does not cover `poll`. |
 | A result with [a key of over 4,096 bytes](bugs/long-text-in-a-result.md) under `serde(flatten)` cannot be read. | untried | |
 
 ## Seen once at e709eb23, or read there

@@ -5,8 +5,6 @@
 mod unwritten;
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::io::{ErrorKind, Read};
-use std::os::unix::net::UnixStream;
 use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
@@ -67,9 +65,6 @@ impl Task for Late {
 enum Odd {
     /// Ends its worker without a word.
     Exit,
-    /// Spawns tasks that grow, and wait on a socket between two steps.
-    Crowd,
-    Grower,
 }
 
 unsafe extern "C" {
@@ -79,22 +74,8 @@ unsafe extern "C" {
 impl Task for Odd {
     const NAME: &str = "odd";
 
-    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
-        match self {
-            Odd::Exit => _exit(1),
-            Odd::Crowd => (0..16).try_for_each(|_| cx.spawn(&Odd::Grower))?,
-            Odd::Grower => {
-                let ((mut socket, _other), mut kept) = (UnixStream::pair()?, Vec::new());
-                socket.set_read_timeout(Some(Duration::from_millis(10)))?;
-                while kept.len() < 60 && !cx.is_cancelled() {
-                    kept.push(std::hint::black_box(vec![1u8; 2 << 20]));
-                    if socket.read(&mut [0]).is_err_and(|it| it.kind() == ErrorKind::Interrupted) {
-                        std::fs::write(std::env::temp_dir().join("interrupted"), "")?;
-                    }
-                }
-            }
-        }
-        Ok(())
+    fn run(self, _: &mut Context) -> Result<(), TaskError> {
+        _exit(1)
     }
 }
 

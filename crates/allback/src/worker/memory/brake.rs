@@ -1,5 +1,8 @@
 //! Holds a thread where it stands, in the handler of a signal.
 //!
+//! The signal comes from a timer of the thread's own processor time, which the kernel looks at only on the
+//! thread's way back to its code. One that was sent outright would end a `poll` or a read with `EINTR`.
+//!
 //! It may have any lock at that moment, even one that the worker itself needs. So a hold lapses unless the
 //! driver renews it, which that cannot do while it waits for such a lock.
 
@@ -23,7 +26,17 @@ thread_local! {
 pub(crate) struct Brake {
     pub thread: i32,
     until_ms: AtomicU64,
+    /// A process may be out of timers, and then signals its threads outright.
+    timer: Option<Timer>,
 }
+
+/// Signals the thread that made it, when that has computed.
+struct Timer(libc::timer_t);
+
+// SAFETY: it is only the name by which the whole process knows the timer.
+unsafe impl Send for Timer {}
+// SAFETY: the same.
+unsafe impl Sync for Timer {}
 
 /// While this lives, the thread that made it can be held.
 pub(crate) struct Fitted(pub Arc<Brake>);
@@ -38,7 +51,8 @@ impl Brake {
     /// Gives the calling thread one.
     pub fn fit() -> Fitted {
         let thread = rustix::thread::gettid().as_raw_pid();
-        let brake = Arc::new(Brake { thread, until_ms: AtomicU64::new(0) });
+        let timer = Timer::new(thread);
+        let brake = Arc::new(Brake { thread, until_ms: AtomicU64::new(0), timer });
         OWN.set(Arc::as_ptr(&brake));
         Fitted(brake)
     }
@@ -47,20 +61,21 @@ impl Brake {
         now_ms() < self.until_ms.load(SeqCst)
     }
 
+    /// The thread stands still from the first tick of the kernel's clock that finds it running.
     pub(super) fn apply(&self) {
         static HANDLER: Once = Once::new();
-        // Libraries that want a signal count up from the first.
-        let signal = libc::SIGRTMAX() - 3;
         // SAFETY: all zeros is a valid `sigaction`, and the handler does only what a handler may.
         HANDLER.call_once(|| unsafe {
             let mut action: libc::sigaction = mem::zeroed();
             (action.sa_sigaction, action.sa_flags) =
                 (stand_still as *const () as usize, libc::SA_RESTART);
-            libc::sigaction(signal, &action, ptr::null_mut());
+            libc::sigaction(signal(), &action, ptr::null_mut());
         });
         self.until_ms.store(now_ms() + TERM_MS, SeqCst);
-        // SAFETY: tgkill touches no memory.
-        unsafe { libc::syscall(libc::SYS_tgkill, std::process::id(), self.thread, signal) };
+        if !self.timer.as_ref().is_some_and(Timer::start) {
+            // SAFETY: tgkill touches no memory.
+            unsafe { libc::syscall(libc::SYS_tgkill, std::process::id(), self.thread, signal()) };
+        }
     }
 
     /// Call it on the driver's thread.
@@ -74,6 +89,41 @@ impl Brake {
     pub(super) fn release(&self) {
         self.until_ms.store(0, SeqCst);
     }
+}
+
+impl Timer {
+    fn new(thread: i32) -> Option<Timer> {
+        // SAFETY: all zeros is a valid `sigevent`, and the call writes only to `id`.
+        unsafe {
+            let (mut event, mut id): (libc::sigevent, _) = (mem::zeroed(), ptr::null_mut());
+            (event.sigev_notify, event.sigev_signo) = (libc::SIGEV_THREAD_ID, signal());
+            event.sigev_notify_thread_id = thread;
+            (libc::timer_create(libc::CLOCK_THREAD_CPUTIME_ID, &mut event, &mut id) == 0)
+                .then(|| Timer(id))
+        }
+    }
+
+    /// Has it go off once, as soon as it can. Says whether it will.
+    fn start(&self) -> bool {
+        // SAFETY: all zeros is a valid `itimerspec`, and the call only reads it.
+        unsafe {
+            let mut soon: libc::itimerspec = mem::zeroed();
+            soon.it_value.tv_nsec = 1;
+            libc::timer_settime(self.0, 0, &soon, ptr::null_mut()) == 0
+        }
+    }
+}
+
+impl Drop for Timer {
+    fn drop(&mut self) {
+        // SAFETY: nothing else deletes it.
+        unsafe { libc::timer_delete(self.0) };
+    }
+}
+
+/// Libraries that want a signal count up from the first.
+fn signal() -> libc::c_int {
+    libc::SIGRTMAX() - 3
 }
 
 extern "C" fn stand_still(_: libc::c_int) {
@@ -93,8 +143,33 @@ fn now_ms() -> u64 {
 }
 
 #[test]
-fn a_hold_that_is_not_renewed_lapses() {
-    let (fitted, began) = (Brake::fit(), now_ms());
+fn a_thread_that_computes_is_held_until_its_hold_lapses() {
+    let (fitted, began) = (Brake::fit(), clock_gettime(ClockId::ThreadCPUTime));
     fitted.0.apply();
-    assert!(now_ms() >= began + TERM_MS && !fitted.0.is_on());
+    while fitted.0.is_on() {}
+    let computed = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime) - began).unwrap();
+    assert!(computed < Duration::from_millis(TERM_MS / 2), "{computed:?}");
+}
+
+#[test]
+fn a_hold_interrupts_no_read_with_a_timeout() {
+    use std::io::{ErrorKind, Read};
+
+    let (mut socket, _other) = std::os::unix::net::UnixStream::pair().unwrap();
+    socket.set_read_timeout(Some(Duration::from_millis(20))).unwrap();
+    let (fitted, is_over) = (Brake::fit(), std::sync::atomic::AtomicBool::new(false));
+    let errors = thread::scope(|threads| {
+        threads.spawn(|| {
+            while !is_over.load(SeqCst) {
+                fitted.0.apply();
+                thread::sleep(Duration::from_millis(1));
+                fitted.0.release();
+                thread::sleep(Duration::from_millis(5));
+            }
+        });
+        let errors = [(); 10].map(|()| socket.read(&mut [0]).unwrap_err().kind());
+        is_over.store(true, SeqCst);
+        errors
+    });
+    assert_eq!(errors, [ErrorKind::WouldBlock; 10]);
 }
