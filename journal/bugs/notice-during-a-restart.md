@@ -14,6 +14,6 @@ And a thread can block it only for itself, so the kernel gives it to another.
 | **Each is halted in a handler just before the `exec`** | Chosen. SIGTERM's handler blocks all signals, so a thread that has halted has noted what it caught. Halted threads may hold the allocator's locks, so this is the command's last step, after its allocations. |
 
 **Cost.** A millisecond or two for a restart. A thread that blocks every signal never halts, and makes it wait for 5 s. A thread that has caught the signal and then gets no core for those 5 s looks the same.
-If the `exec` fails, the worker ends with that error only 20 s later, when its threads go on.
+If the `exec` failed, the worker at first ended with that error only 20 s later, when its threads went on untold. They are now told, as `halted_threads_go_on_once_the_exec_has_failed` shows.
 
 **Tests.** `leaving::a_worker_that_gets_notice_while_it_restarts_itself_hands_over`, and `a_signal_that_another_thread_catches_just_before_a_restart_is_not_lost`, which holds that thread up for 0.5 s.

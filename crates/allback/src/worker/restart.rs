@@ -125,6 +125,5 @@ pub(super) fn replace_process(
             std::thread::sleep(Duration::from_millis(1));
         }
     }
-    super::signals::hold_through(&mut command);
-    command.exec()
+    super::signals::exec_holding(command)
 }

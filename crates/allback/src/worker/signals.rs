@@ -30,6 +30,8 @@ const HALT_WITHIN: Duration = Duration::from_secs(5);
 static IS_UNHEARD: AtomicBool = AtomicBool::new(false);
 /// How many threads stand in [`halt`].
 static HALTED: AtomicUsize = AtomicUsize::new(0);
+/// Whether they may go on, since the `exec` has failed.
+static IS_HALT_OVER: AtomicBool = AtomicBool::new(false);
 
 pub(super) struct Signals {
     streams: [Signal; 2],
@@ -69,8 +71,8 @@ impl Signals {
     }
 }
 
-/// Has `command` keep an unheard signal, and any that comes later, for the program that it executes.
-pub(super) fn hold_through(command: &mut Command) {
+/// Becomes `command`, and keeps an unheard signal for that, and any that comes later. Returns only if it cannot.
+pub(super) fn exec_holding(mut command: Command) -> io::Error {
     let hold = || {
         mask(libc::SIG_BLOCK);
         halt_other_threads();
@@ -80,7 +82,9 @@ pub(super) fn hold_through(command: &mut Command) {
         Ok(())
     };
     // SAFETY: it takes no lock and allocates nothing. Nor does the rest of the `exec`, so halted threads cannot block that.
-    unsafe { command.pre_exec(hold) };
+    let error = unsafe { command.pre_exec(hold) }.exec();
+    IS_HALT_OVER.store(true, SeqCst);
+    error
 }
 
 fn halt_other_threads() {
@@ -108,14 +112,15 @@ fn halt_other_threads() {
     }
 }
 
-/// It returns only if the `exec` has failed, since the report of that may need a lock which this thread holds.
+/// It returns only if the `exec` has failed. It also does so untold in the end, since the way back from that may
+/// need a lock which this thread holds.
 extern "C" fn halt(_: c_int) {
-    static IS_OVER: AtomicBool = AtomicBool::new(false);
-    if !IS_OVER.load(SeqCst) {
-        HALTED.fetch_add(1, SeqCst);
-        thread::sleep(4 * HALT_WITHIN);
-        IS_OVER.store(true, SeqCst);
+    HALTED.fetch_add(1, SeqCst);
+    let began = Instant::now();
+    while !IS_HALT_OVER.load(SeqCst) && began.elapsed() < 4 * HALT_WITHIN {
+        thread::sleep(Duration::from_millis(100));
     }
+    IS_HALT_OVER.store(true, SeqCst);
 }
 
 /// It runs before `main`. Threads and processes that a program starts ahead of its worker, such as the first
@@ -166,4 +171,18 @@ fn mask(how: c_int) {
         }
         libc::pthread_sigmask(how, set.as_ptr(), ptr::null_mut());
     }
+}
+
+#[test]
+fn halted_threads_go_on_once_the_exec_has_failed() {
+    const IS_ALONE: &str = "HALTS_ITS_OWN_PROCESS";
+    if std::env::var_os(IS_ALONE).is_some() {
+        exec_holding(Command::new("/no/such/program"));
+        return assert!(HALTED.load(SeqCst) > 0);
+    }
+    let name = "worker::signals::halted_threads_go_on_once_the_exec_has_failed";
+    let (mut alone, began) = (Command::new(std::env::current_exe().unwrap()), Instant::now());
+    let ran = alone.args(["--exact", name, "--test-threads=2"]).env(IS_ALONE, "").output().unwrap();
+    assert!(String::from_utf8_lossy(&ran.stdout).contains("ok. 1 passed"), "{ran:?}");
+    assert!(began.elapsed() < 4 * HALT_WITHIN, "they were not told");
 }
