@@ -25,7 +25,7 @@ const MAX_PING: Duration = Duration::from_secs(2);
 const DRAWS: usize = 4;
 /// Of so many keys for each bank, one is all but sure to map to this one.
 const KEYS_PER_BANK: usize = 16;
-/// A worker may run its first tasks before it has heard of the others, and one without an inbox never does.
+/// For a worker that has not heard of the others. One without an inbox never does.
 const UNHEARD_DOMAINS_PER_WORKER: f64 = 0.125;
 /// No bank has so many workers.
 const MAX_BUCKETS: u32 = 1 << 20;
@@ -40,7 +40,7 @@ pub(crate) struct Fleet {
     /// Every worker, to draw from.
     all: Vec<WorkerId>,
     /// As in [`News::domains_per_worker`].
-    domains_per_worker: f64,
+    domains_per_worker: Option<f32>,
     draws: u64,
     /// While no datagram is known to get through: when to ping next, and how long to wait after that.
     doubt: Option<(Time, Duration)>,
@@ -75,7 +75,7 @@ impl Fleet {
             buckets,
             peers,
             all,
-            domains_per_worker: UNHEARD_DOMAINS_PER_WORKER,
+            domains_per_worker: None,
             draws: seed,
             doubt: Some((Time::ZERO, PING)),
             outbox,
@@ -89,7 +89,7 @@ impl Fleet {
 
     pub fn handle_news(&mut self, News { banks, changes, domains_per_worker, .. }: News) {
         banks.into_iter().for_each(|banks| self.banks = banks);
-        self.domains_per_worker = domains_per_worker.map_or(self.domains_per_worker, f64::from);
+        self.domains_per_worker = domains_per_worker.or(self.domains_per_worker);
         let mut has_changed = false;
         for (bank, changes) in changes {
             has_changed |= self.change_buckets(bank, changes);
@@ -186,7 +186,11 @@ impl Fleet {
     }
 
     pub fn domains_per_worker(&self) -> f64 {
-        self.domains_per_worker
+        self.domains_per_worker.map_or(UNHEARD_DOMAINS_PER_WORKER, f64::from)
+    }
+
+    pub fn has_heard_of_domains(&self) -> bool {
+        self.domains_per_worker.is_some()
     }
 
     /// The leader is gone. Until the next has spoken, keyed tasks stay in this bank, where they need none.

@@ -16,6 +16,8 @@ pub(crate) struct Saves {
     waiting: Vec<(Ticket, Handle)>,
     /// How many saves of [early puts](crate::EarlyPuts) have yet to end.
     pub early: u32,
+    /// The puts that wait to hear how much may be unsaved.
+    pub lack_allowance: Vec<Ticket>,
 }
 
 impl Saves {

@@ -1,6 +1,6 @@
 //! Small tables, which a task puts and reads without waiting for a bank or a disk.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use allback::{Context, Place, TableRef, Task, TaskError};
 use parking_lot::Mutex;
@@ -176,33 +176,19 @@ fn a_table_that_cannot_be_saved_counts_for_nothing_and_stops_no_other_job() {
 
 #[test]
 fn a_child_reads_a_table_that_cannot_be_saved_and_its_worker_gets_over_the_putters_death() {
-    // A putter waits only 5 s for a save, and a machine that is busy enough may take that long.
-    assert!((0..5).any(|_| hand_over()), "the child never ran before its tables were saved");
-}
-
-/// Says whether the child ran in time.
-fn hand_over() -> bool {
     let turn = Turn::take();
     let up = Up::with_test_tasks(&turn, "--banks 1 --workers 3 --slots 2");
     let (client, gate, workers) = (up.client(), Gate::new(&turn, "gate"), up.pids("worker"));
     signal(workers[0], libc::SIGSTOP);
     eventually("two disks are left", || total(&client, |bank| bank.workers.len() as u64) <= 2);
     let job = client.submit("job", &Handover(gate.clone(), None)).unwrap();
-    let began = Instant::now();
-    let is_late = || began.elapsed() > Duration::from_secs(10);
-    eventually("the child has read", || !gate.arrived().is_empty() || is_late());
+    within(10, "the child has read", || !gate.arrived().is_empty());
 
-    let has_run = !gate.arrived().is_empty();
-    if has_run {
-        let others = workers.iter().filter(|&&pid| pid != gate.first_arrival());
-        others.for_each(|&pid| signal(pid, libc::SIGSTOP));
-        gate.open();
-        done(&job);
-    }
-    workers.iter().for_each(|&pid| signal(pid, libc::SIGCONT));
+    let others = workers.iter().filter(|&&pid| pid != gate.first_arrival());
+    others.for_each(|&pid| signal(pid, libc::SIGSTOP));
     gate.open();
     done(&job);
-    has_run
+    workers.iter().for_each(|&pid| signal(pid, libc::SIGCONT));
 }
 
 #[test]

@@ -64,6 +64,7 @@ impl Worker {
                     self.tasks.renewer().set_epoch(self.borrower.epoch().unwrap_or_default());
                     let newest = self.fleet.newest();
                     self.fleet.handle_news(news);
+                    self.puts().review_allowance();
                     if self.fleet.newest() > newest {
                         self.tasks.shedding().shed_sticky();
                     }
