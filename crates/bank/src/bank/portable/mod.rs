@@ -77,12 +77,16 @@ pub fn write<T: Serialize>(sink: &mut impl Write, value: &T) -> io::Result<()> {
 }
 
 /// Reads what [`write()`] wrote. What does not fit `T` is an error of the kind `InvalidData`.
-pub fn read<T: DeserializeOwned>(source: &mut impl Read) -> io::Result<T> {
+///
+/// The source is `dyn` because a bank's decoder is megabytes of code, and each type of source would have its own.
+pub fn read<T: DeserializeOwned>(source: &mut dyn Read) -> io::Result<T> {
     let mut deserializer = rmp_serde::Deserializer::new(source).with_human_readable();
     T::deserialize(Strict(&mut deserializer)).map_err(invalid)
 }
 
 /// The same of bytes in memory, which is quicker, since no name of a field is copied.
+///
+/// It is a second decoder for each `T`, so it is only for the blobs, which have nearly all of a large state.
 fn parse<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
     let mut deserializer = rmp_serde::Deserializer::from_read_ref(bytes).with_human_readable();
     T::deserialize(Strict(&mut deserializer)).map_err(invalid)
@@ -175,7 +179,7 @@ impl Unfinished {
     ///
     /// Up to format 2, the blobs follow in `source`. `keep` is shown each, and should move it out of memory.
     pub fn read(
-        source: &mut impl Read,
+        source: &mut dyn Read,
         format: u32,
         keep: impl Fn(&Blob) -> io::Result<()>,
     ) -> io::Result<Unfinished> {

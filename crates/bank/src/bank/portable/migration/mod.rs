@@ -39,11 +39,11 @@ pub(super) const STEPS: &[&[Step]] = &[
 const STEPS_OF_PARTS: [&[Step]; STEPS.len()] = [&[job_parts::strip_runs], &[], &[]];
 
 /// Reads a bank that was written in `format`.
-pub(super) fn read_bank(source: &mut impl Read, format: u32) -> io::Result<Bank> {
+pub(super) fn read_bank(source: &mut dyn Read, format: u32) -> io::Result<Bank> {
     read_after(&STEPS[format as usize - 1..], source)
 }
 
-pub(super) fn read_part(source: &mut impl Read, format: u32) -> io::Result<Part> {
+pub(super) fn read_part(source: &mut dyn Read, format: u32) -> io::Result<Part> {
     read_after(&STEPS_OF_PARTS[format as usize - 1..], source)
 }
 
@@ -52,7 +52,7 @@ pub(super) fn parse_part(mut bytes: &[u8], format: u32) -> io::Result<Part> {
     if due.concat().is_empty() { parse(bytes) } else { read_after(due, &mut bytes) }
 }
 
-fn read_after<T: DeserializeOwned>(due: &[&[Step]], source: &mut impl Read) -> io::Result<T> {
+fn read_after<T: DeserializeOwned>(due: &[&[Step]], source: &mut dyn Read) -> io::Result<T> {
     if due.concat().is_empty() {
         return read(source);
     }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
-use super::super::{invalid, parse, write};
+use super::super::{invalid, read, write};
 
 /// A struct is a map from the names of its fields. A variant is its name, or a map from that to its contents.
 pub(in crate::bank) enum Tree {
@@ -20,7 +20,7 @@ pub(in crate::bank) enum Tree {
 
 impl Tree {
     /// Reads one value, and nothing of what follows it.
-    pub fn read(source: &mut impl Read) -> io::Result<Tree> {
+    pub fn read(source: &mut dyn Read) -> io::Result<Tree> {
         let mut copying = Copying(source, Vec::new());
         IgnoredAny::deserialize(&mut rmp_serde::Deserializer::new(&mut copying))
             .map_err(invalid)?;
@@ -35,11 +35,11 @@ impl Tree {
 
     pub fn parse<T: DeserializeOwned>(&self) -> io::Result<T> {
         if let Tree::Closed(bytes) = self {
-            return parse(bytes);
+            return read(&mut &bytes[..]);
         }
         let mut bytes = Vec::new();
         self.append_to(&mut bytes)?;
-        parse(&bytes)
+        read(&mut &bytes[..])
     }
 
     /// Whether it is `None`.
@@ -153,7 +153,7 @@ fn an_edit_changes_one_place_and_reading_stops_after_one_value() -> io::Result<(
 
     let mut source = &bytes[..];
     let mut tree = Tree::read(&mut source)?;
-    assert_eq!(parse::<u8>(source)?, 7);
+    assert_eq!(read::<u8>(&mut source)?, 7);
     tree.at("a.old")?.items()?.pop();
     let list = tree.at("a")?.take("old")?;
     tree.at("a")?.set("new", list)?;
