@@ -20,4 +20,6 @@ and the leader has heard. So a user who deleted jobs, as the error says, could b
 **Test.** `a_submit_outlasts_a_disk_that_is_full_for_a_moment`, which failed without it. `full-disks` then passed three runs of three.
 
 **What it caused.** A model that tested this fix found that Python's `submit` goes on trying after Ctrl-C, and starts the job if room comes within those 8 s. We kept the fix, since that loses nothing.
-It is open: `known/operator/interrupted_submit_waits_for_room.py`.
+Python makes each call on a thread of its own, which nothing told of the interruption. That thread now looks whether its caller is still there before each repeat.
+A request that is on its way can still take effect. To abandon the whole call would also have cut short its tidying up, as that of a `resume`.
+The test is `a_refused_request_is_repeated_only_while_its_caller_waits`.

@@ -497,13 +497,14 @@ impl Client {
     }
 }
 
-/// If it is interrupted, `work` carries on by itself and may still take effect.
+/// If it is interrupted, `work` carries on by itself and may still take effect, but no longer waits for room.
 fn interruptibly<T: Send + 'static>(
     py: Python,
     check: impl Fn() -> PyResult<()>,
     work: impl FnOnce() -> Result<T, Error> + Send + 'static,
 ) -> PyResult<T> {
-    let (sender, outcome) = mpsc::channel();
+    let ((sender, outcome), caller) = (mpsc::channel(), allback::Caller::default());
+    let work = caller.delegate(work);
     thread::Builder::new().name("call".into()).spawn(move || _ = sender.send(work()))?;
     let outcome = receive(py, check, &Mutex::new(outcome))?;
     outcome.ok_or_else(|| AllbackError::new_err("the client panicked"))?.map_err(raise)

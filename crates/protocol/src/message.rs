@@ -546,6 +546,8 @@ pub enum Query {
     CanRun(Kind),
     /// What waits here for an operator, and may hold up an account.
     Waits(AccountId),
+    /// Which of the bank's workers and clients have a link to its leader, and have been heard on it lately.
+    Present,
     /// Whether a job has anything at this bank that may go on by itself.
     IsBusyWith(JobId),
     /// Waits for a job's verdict. While this is open, the client with which the job is to end is there.
@@ -611,6 +613,8 @@ pub enum Answer {
     Status(Box<BankStatus>, Vec<Wait>, Box<KnownDisks>),
     /// What waits for an operator.
     Waits(Vec<Wait>),
+    /// The identities that are heard.
+    Present(Vec<WorkerId>),
     /// Whether the bank is busy with the job.
     IsBusy(bool),
     /// The jobs asked for that exist.

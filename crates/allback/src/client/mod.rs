@@ -54,6 +54,7 @@ pub use self::download::Downloaded;
 use self::homes::{Homes, reach_home, until_at_home};
 pub use self::job::{Best, Job, Lemma, Unread};
 pub use self::resume::ResumeOptions;
+pub use self::room::Caller;
 use self::room::until_it_has_room;
 pub use self::run::RunOutcome;
 use self::submission::Submissions;

@@ -8,7 +8,7 @@ use allback_protocol::known_disks::KnownDisks;
 use allback_protocol::message::{Answer, BankInfo, Query};
 use allback_protocol::status::{ClusterStatus, Event, Explanation, Wait};
 use allback_protocol::wait;
-use allback_protocol::{AccountId, BankId};
+use allback_protocol::{AccountId, BankId, WorkerId};
 use tokio::task::{AbortHandle, JoinHandle, JoinSet};
 
 use super::Client;
@@ -41,6 +41,18 @@ impl Client {
         }
         wait::tidy(&mut status.waits);
         Ok(status)
+    }
+
+    /// The workers and clients that their banks hear now. A status also lists those that have just died.
+    #[doc(hidden)]
+    pub fn present(&self) -> Result<Vec<WorkerId>, Error> {
+        let mut present = Vec::new();
+        for (_, answer) in self.query_every_bank(Query::Present)? {
+            if let Some(Answer::Present(more)) = answer {
+                present.extend(more);
+            }
+        }
+        Ok(present)
     }
 
     /// What waits for an operator, and may hold up this job or table. A status lists only so many.

@@ -113,14 +113,17 @@ impl Attendance {
         self.line.as_ref().map(|line| line.link)
     }
 
+    /// Whether it has a link to this leader, and has been heard on that lately.
+    pub fn is_present(&self, links: &Links) -> bool {
+        self.link().is_some_and(|link| links.is_open(link)) && self.silent_for <= ABSENCE
+    }
+
     /// The condition of its disk. One that has not called this leader yet may have died under the last.
     pub fn condition(&self, links: &Links) -> Condition {
         match self.link() {
             Some(link) if !links.is_open(link) => Condition::HungUp,
             _ if self.usage.is_disk_given_up => Condition::GivenUp,
-            Some(_) if self.silent_for <= ABSENCE && !self.usage.is_disk_failing => {
-                Condition::Sound
-            }
+            _ if self.is_present(links) && !self.usage.is_disk_failing => Condition::Sound,
             _ => Condition::Silent,
         }
     }

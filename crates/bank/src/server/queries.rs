@@ -237,6 +237,10 @@ impl Leader {
                 let disks = self.known_disks(bank).into();
                 Answer::Status(Box::new(self.status(state)), waits::of(self, state, None), disks)
             }
+            Query::Present => {
+                let present = self.workers.iter().filter(|(_, it)| it.is_present(&state.links));
+                Answer::Present(present.map(|(&id, _)| id).collect())
+            }
             &Query::Waits(account) => Answer::Waits(waits::of(self, state, Some(account))),
             Query::Jobs { from } => {
                 let rest = jobs.from(*from).filter(|(_, job)| job.is_shown()).take(PAGE_ITEMS);

@@ -1,5 +1,7 @@
 //! `allback ready`, with which an orchestrator waits for one machine before it takes the next away.
 
+use std::collections::HashSet;
+
 use allback::status::ClusterStatus;
 use allback::{Client, ClientOptions};
 use anyhow::{Result, bail, ensure};
@@ -22,7 +24,14 @@ pub struct Args {
 
 pub fn run(Args { host, no_takeover, client }: Args, out: Output) -> Result<Exit> {
     let host = host.unwrap_or_else(allback_net::host_name);
-    let (workers, replicas) = check(&Client::connect(client)?.status()?, &host, no_takeover)?;
+    let client = Client::connect(client)?;
+    let mut status = client.status()?;
+    // A worker that has died keeps its identity until it is fenced.
+    let present = HashSet::<_>::from_iter(client.present()?);
+    for bank in &mut status.banks {
+        bank.workers.retain(|worker| present.contains(&worker.id));
+    }
+    let (workers, replicas) = check(&status, &host, no_takeover)?;
     let json = json!({ "host": host, "workers": workers, "replicas": replicas });
     out.print(json, format_args!("{host} is ready."))?;
     Ok(Exit::Success)

@@ -86,6 +86,17 @@ fn the_gauge_counts_the_few_long_tasks_that_wait_on_workers() {
 }
 
 #[test]
+fn a_machine_is_not_ready_once_its_worker_has_died_though_that_is_not_fenced_yet() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--banks 1 --replicas 1 --workers 1 ALLBACK_LEASE_MS=600000");
+    let worker = Process::start(&mut up.command("worker --host-label pod"));
+    eventually("it is ready", || up.run("ready pod").code == Some(0));
+    signal(worker.pid(), libc::SIGKILL);
+    eventually("it is not ready", || up.run("ready pod").stderr.contains("no bank's leader hears"));
+    assert!(up.client().status().unwrap().banks[0].workers.iter().any(|it| it.host == "pod"));
+}
+
+#[test]
 fn a_machine_is_ready_while_its_leader_hears_it_and_a_replica_can_stay_stopped() {
     let turn = Turn::take();
     let mut site = Site::start(&turn, 1);
