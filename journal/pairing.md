@@ -49,7 +49,7 @@ We had also guessed wrong about our first two stories of pools. Both passed with
 
 ## Cost
 
-`sim/examples/traffic.rs` has jobs like three benchmarks, on 16 workers in 4 banks. These are means of 24 seeds, without pairing and with it.
+`sim/examples/pairing.rs` has jobs like three benchmarks, on 16 workers in 4 banks. These are means of 24 seeds, without pairing and with it.
 
 | | ms | turns of processes | log entries | loans | KiB on links |
 |---|---|---|---|---|---|

@@ -7,7 +7,7 @@ cd "$(dirname "$0")"
 PATH=$PWD/.venv/bin:$PATH
 export PIP_QUIET=1 PIP_DISABLE_PIP_VERSION_CHECK=1
 # In a lasting place, and not in pip's own for one build: cargo compiles all anew if the linker moves.
-pip install 'maturin>=1.9.4,<2' 'cargo-zigbuild>=0.25,<0.26' 'ziglang==0.15.2' 'auditwheel>=6,<7'
+pip install maturin==1.17.3 cargo-zigbuild==0.25.1 ziglang==0.15.2 auditwheel==6.8.2
 rm -rf dist
 ALLBACK_GLIBC=2.28 pip wheel --no-build-isolation --no-deps --wheel-dir dist . >&2
 

@@ -27,30 +27,33 @@ done
 has_python=$(python3 -c 'import ensurepip, sys; assert sys.version_info >= (3, 11); print(1)' 2>/dev/null) ||
     step echo "SKIPPED: the wheel and all tests that use it need Python 3.11, with venv"
 
-# Builds what `cargo test` does and the commands too. Lists each program of tests, after its crate's folder.
-build() {
-    cargo build --locked --workspace --bins --examples --tests &&
-        cargo test --locked --workspace --no-run --message-format=json | python3 -c '
-import json, os, sys
-for it in map(json.loads, sys.stdin):
-    if it.get("executable") and it["profile"]["test"]:
-        print(os.path.relpath(os.path.dirname(it["manifest_path"])), it["executable"])
-' | sort >"$logs/programs"
+nextest=0.9.143
+[[ $(cargo nextest --version 2>/dev/null) == "cargo-nextest $nextest "* ]] || {
+    step cargo install cargo-nextest --locked --version $nextest --root "$target/tools"
+    PATH=$target/tools/bin:$PATH
 }
 
-# run_programs AT-ONCE GREP-ARGUMENTS...: runs the chosen programs of tests. Cargo would run one at a time.
-run_programs() {
-    local chosen crate program
-    chosen=$(grep -E "${@:2}" "$logs/programs") || { echo "No tests match ${*:2}" >&2 && return 1; }
-    while read -r crate program; do
-        printf '%s\0' "$crate" "$program"
-    done <<<"$chosen" | nice -n "${niceness:-0}" xargs -0 -n 2 -P "$1" bash -c 'step env -C "$@"' -
+# Builds the commands and the tests, and lists the tests for `rust_tests`, which then needs no lock of cargo's.
+build() {
+    cargo build --locked --workspace --bins --examples --tests &&
+        cargo metadata --locked --format-version 1 >"$logs/crates.json" &&
+        cargo nextest list --locked --workspace --list-type binaries-only --message-format json >"$logs/programs.json"
 }
-export -f step && export logs
+
+# rust_tests PROFILE NICENESS: runs that part of them, as .config/nextest.toml has it, and keeps each one's time and output.
+rust_tests() {
+    local host code=0
+    host=$(rustc --print host-tuple | tr a-z- A-Z_)
+    env "CARGO_TARGET_${host}_RUNNER=$PWD/scripts/isolated.sh" nice -n "$2" cargo nextest run --profile "$1" \
+        --cargo-metadata "$logs/crates.json" --binaries-metadata "$logs/programs.json" || code=$?
+    cp "target/nextest/$1/junit.xml" "$logs/$1.xml"
+    return $code
+}
 
 lints() {
     # With a folder of their own, they do not wait for the build.
-    local lint=(--target-dir "${CARGO_TARGET_DIR:-target}/lint")
+    local lint=(--target-dir "$target/lint")
+    renice -n 10 $BASHPID >/dev/null
     step cargo fmt --all --check &&
         step sim/planted/run --check &&
         step cargo clippy --locked --workspace --all-targets "${lint[@]}" -- -D warnings &&
@@ -60,26 +63,22 @@ lints() {
         step scripts/package.sh
 }
 
-# First comes all that no clock can fail, side by side. See journal/tests-time.md.
-models='^models '
-without_io='^(sim|lab/.*|crates/(catalog|consensus|credit|protocol|sched|worker)) '
-beside lints
-beside step scripts/s3-server.sh
-[ -z "$has_python" ] || beside step python/wheel.sh
-step build || finish "$@"
-beside run_programs 1 "$models"
-# The simulator can use any number of cores, so it gets those that the long, narrow steps leave.
-niceness=10 beside run_programs $((($(nproc) + 3) / 4)) "$without_io"
+python_tests() {
+    step nice python/wheel.sh || return
+    step env ALLBACK_WHEEL="$(echo "$PWD"/python/dist/*.whl)" python/test.sh --junit-xml "$logs/python.xml"
+}
 
-# The rest start real processes and hold them to deadlines, which they could miss on a machine that others fill.
-end_to_end='/end_to_end-[0-9a-f]+$'
-alone run_programs 1 -v "$models|$without_io|$end_to_end"
-alone run_programs 1 "$end_to_end"
+# First comes all that has no deadline, side by side. See journal/tests-time.md.
+beside lints
+[ -z "$has_python" ] || beside python_tests
+step scripts/s3-server.sh || true
+step build || finish "$@"
+beside step rust_tests pure 19
+beside step rust_tests processes 0
+beside step nice cargo test --locked --workspace --doc
+
+alone step rust_tests timed 0
 alone step check/quick.sh
-if [ -n "$has_python" ]; then
-    alone step env ALLBACK_WHEEL="$(echo "$PWD"/python/dist/*.whl)" python/test.sh
-    # These write gigabytes, behind which another test's sync would wait for many seconds.
-    alone step known/run
-fi
-alone step cargo test --locked --workspace --doc
+# These write gigabytes, behind which another test's sync would wait for many seconds.
+[ -z "$has_python" ] || alone step known/run
 finish "$@"

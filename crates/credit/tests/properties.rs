@@ -5,10 +5,21 @@ mod world;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
+use proptest::test_runner::RngSeed;
 use world::{Step, World};
 
+/// Every run has the same cases, unless `PROPTEST_RNG_SEED` names another seed.
+fn config() -> ProptestConfig {
+    let mut config =
+        ProptestConfig { cases: 1000, failure_persistence: None, ..Default::default() };
+    if let RngSeed::Random = config.rng_seed {
+        config.rng_seed = RngSeed::Fixed(0);
+    }
+    config
+}
+
 proptest! {
-    #![proptest_config(ProptestConfig { cases: 1000, failure_persistence: None, ..Default::default() })]
+    #![proptest_config(config())]
 
     #[test]
     fn credit_is_conserved((banks, note_units, steps) in story()) {

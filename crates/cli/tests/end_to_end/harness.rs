@@ -111,7 +111,10 @@ impl Drop for Process {
     }
 }
 
-/// A test's folder, and its turn on the machine. A test that hangs ends the whole run.
+/// A test's folder, and its turn on the machine.
+///
+/// Under `cargo nextest` each test has a process, and `.config/nextest.toml` deals the turns. Under `cargo test`
+/// they share one, so a test that hangs ends the whole run.
 pub struct Turn {
     folder: TempDir,
     _watchdog: mpsc::Sender<()>,
@@ -340,6 +343,13 @@ pub fn free_address() -> String {
 
 pub fn describe(dir: &Path) -> Value {
     serde_json::from_slice(&fs::read(dir.join("cluster.json")).unwrap()).unwrap()
+}
+
+/// What a test draws its faults and loads from. `ALLBACK_TEST_SEED` gives it other draws.
+pub fn seeded() -> fastrand::Rng {
+    let seed = std::env::var("ALLBACK_TEST_SEED").map_or(0, |it| it.parse().unwrap());
+    eprintln!("ALLBACK_TEST_SEED={seed}");
+    fastrand::Rng::with_seed(seed)
 }
 
 fn cores() -> usize {

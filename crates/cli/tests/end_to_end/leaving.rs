@@ -117,7 +117,7 @@ fn no_table_is_lost_when_a_third_of_the_fleet_gets_notice_as_its_leader_dies() {
     let mut fleet = Fleet::new(&turn, "--banks 1");
     fleet.add(12, "--tables-only --drain-timeout 10s");
     let tables = fleet.put(200);
-    fastrand::shuffle(&mut fleet.machines);
+    seeded().shuffle(&mut fleet.machines);
     let leaving = fleet.machines.split_off(8);
     let leader = fleet.client.status().unwrap().banks.remove(0).leader.unwrap();
     let leader = fleet.up.processes().into_iter().find(|process| process["address"] == leader);

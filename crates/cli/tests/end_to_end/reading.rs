@@ -11,7 +11,7 @@ use allback::{Client, Context, Mapped, Place, TableRef, Task, TaskError};
 use serde::{Deserialize, Serialize};
 
 use crate::harness::{
-    ALLBACK, Process, Turn, Up, done, eventually, failure, signal, total, within,
+    ALLBACK, Process, Turn, Up, done, eventually, failure, seeded, signal, total, within,
 };
 use crate::tasks::{Gate, pattern};
 
@@ -170,7 +170,7 @@ fn hold_three_each(flags: &str, tasks: u64) {
 }
 
 pub fn hold_three_each_on(client: &Client, len: usize, tasks: u64) {
-    let (tables, mut rng) = (put(client, 12, len), fastrand::Rng::new());
+    let (tables, mut rng) = (put(client, 12, len), seeded());
     let sets = (0..tasks).map(|_| {
         let mut set = rng.choose_multiple(tables.iter().cloned(), 3);
         rng.shuffle(&mut set);

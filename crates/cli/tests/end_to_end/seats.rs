@@ -231,6 +231,44 @@ fn nodes_that_restart_wake_up_or_are_new_find_a_bank_whose_first_addresses_are_a
 }
 
 #[test]
+#[ignore = "this is the client of the next test"]
+fn client_program() {
+    let Ok(join) = std::env::var("SLEEPERS_JOIN") else { return };
+    let client = connect(&join);
+    fs::write("connected", "").unwrap();
+    eventually("it is to go on", || fs::exists("go").unwrap());
+    // Only a put gives it an identity, which has a link of its own.
+    eventually("it can put", || client.put("a table").is_ok());
+    done(&client.submit("after", &Do::Count).unwrap());
+}
+
+#[test]
+fn a_client_that_sleeps_as_it_joins_finds_a_bank_whose_addresses_are_all_gone() {
+    let turn = Turn::take();
+    let (mut fleet, client) = Fleet::start(&turn, 1, "--copies 1");
+    let _worker = fleet.worker("a", 0, &fleet.list());
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    command.args(["--exact", "seats::client_program", "--ignored"]).current_dir(turn.path(""));
+    let mut sleeper = Process::start(command.env("SLEEPERS_JOIN", fleet.list()));
+    eventually("it has connected", || turn.path("connected").exists());
+
+    // Its identity begins to dial, and gets no answer.
+    fleet.replicas.keys().for_each(|it| fleet.signal(it, libc::SIGSTOP));
+    fs::write(turn.path("go"), "").unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    signal(sleeper.pid(), libc::SIGSTOP);
+    fleet.replicas.keys().for_each(|it| fleet.signal(it, libc::SIGCONT));
+    crate::stops::expect_voters(&client, 3);
+    // News of the first move may still reach its sockets.
+    (0..2).for_each(|_| fleet.replace_all(0, &[3], &client));
+
+    signal(sleeper.pid(), libc::SIGCONT);
+    eventually("the client has ended", || !sleeper.is_running());
+    assert_eq!(sleeper.finish().code, Some(0));
+    done(&client.job("after").unwrap());
+}
+
+#[test]
 fn a_drained_replica_stays_until_a_spare_has_its_seat() {
     let turn = Turn::take();
     let (mut fleet, client) = Fleet::start(&turn, 1, "");

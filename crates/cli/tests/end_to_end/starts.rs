@@ -59,17 +59,18 @@ fn nodes_start_on_whatever_a_kill_and_a_torn_write_have_left() {
     eventually("there is load", || logged() > 0);
 
     // One replica and the worker take all the damage, so the bank must work throughout.
+    let mut rng = seeded();
     for round in 0..60 {
         let (n, is_up) = if round % 3 == 0 { (3, "joined") } else { (0, "a replica listens") };
-        thread::sleep(Duration::from_millis(fastrand::u64(..100)));
+        thread::sleep(Duration::from_millis(rng.u64(..100)));
         nodes[n] = None;
-        tear(&if n == 0 { dir(n) } else { dir(n).join("tables") });
+        tear(&if n == 0 { dir(n) } else { dir(n).join("tables") }, &mut rng);
         // Only beyond that note is a broken record a tear, and not damage. A power loss leaves it behind.
         if round % 3 == 1 {
             fs::write(&end_of_log, &early_end).unwrap();
         }
         let doomed = start(n);
-        thread::sleep(Duration::from_micros(fastrand::u64(..20_000)));
+        thread::sleep(Duration::from_micros(rng.u64(..20_000)));
         drop(doomed);
         let node = nodes[n].insert(start(n));
         within(30, is_up, || node.log().contains(is_up));
@@ -98,7 +99,7 @@ impl Node {
 }
 
 /// Cuts off or zeroes the end of the file that was written last.
-fn tear(dir: &Path) {
+fn tear(dir: &Path, rng: &mut fastrand::Rng) {
     let entries = fs::read_dir(dir).unwrap().map(Result::unwrap);
     let is_note = |it: &fs::DirEntry| it.file_name() == "lock" || it.file_name() == "end-of-log";
     let files = entries.filter(|entry| entry.path().is_file() && !is_note(entry));
@@ -107,10 +108,10 @@ fn tear(dir: &Path) {
     };
     let bytes = fs::read(last.path()).unwrap();
     let used = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |at| at + 1);
-    let most = fastrand::choice([100, 10_000, used]).unwrap();
-    let from = used.saturating_sub(fastrand::usize(..=most));
+    let most = rng.choice([100, 10_000, used]).unwrap();
+    let from = used.saturating_sub(rng.usize(..=most));
     let file = File::options().write(true).open(last.path()).unwrap();
-    match fastrand::u8(..3) {
+    match rng.u8(..3) {
         0 => file.set_len(from as u64),
         1 => file.write_all_at(&vec![0; used - from], from as u64),
         _ => file.write_all_at(&[0; 512], from as u64),

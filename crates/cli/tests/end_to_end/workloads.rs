@@ -223,8 +223,9 @@ fn a_relay_passes_a_reference_from_table_to_table() {
 
 #[test]
 fn a_relay_is_right_while_workers_and_leaders_are_killed() {
-    let report = bench("relay --depth 2000 --kill-workers-every 1s --kill-leaders-every 2s");
+    let report = bench("relay --depth 10000 --kill-workers-every 1s --kill-leaders-every 2s");
     assert!(number(&report, "workers_killed") > 0.0, "{report}");
+    assert!(number(&report, "leaders_killed") > 0.0, "{report}");
 }
 
 #[test]
