@@ -11,6 +11,7 @@ In 34 starved runs of `bench weather` that lost tables, 35% of the tables' last 
 | silent | no | yes | yes |
 | hung up | no | [no longer](repair-at-once.md) | yes |
 | given up | no | no | no |
+| [read-only](bugs/read-only-disk-refused-all-puts.md) | only a source | no | no |
 
 ## Options
 

@@ -12,5 +12,4 @@
 
 **Cost.** Puts still wait for the 15 s until the disk is given up.
 
-**Still open.** A model that checked a record of requests found that [a read-only disk](../../known/operator/read_only_disk_refuses_all_puts.py) passes the probe, and so has every put refused.
-To fail the probe would give up copies that can still be read, which may be the last. It needs a new condition, for a disk that is a source but no target.
+**Later,** [a read-only disk](read-only-disk-refused-all-puts.md) turned out to pass the probe.

@@ -175,8 +175,9 @@ impl DiskList {
         self.has_a_machine_in_two_domains
     }
 
+    /// Whether its tables should go to other disks, while they can still be read from its own.
     pub fn is_leaving(&self, worker: WorkerId) -> bool {
-        self.leaving.contains(&worker)
+        self.leaving.contains(&worker) || self.condition(worker) == Condition::ReadOnly
     }
 
     pub fn note_leaving(&mut self, worker: WorkerId) {

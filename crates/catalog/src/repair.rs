@@ -333,8 +333,7 @@ impl Repairs {
         self.doubted.retain(|_, until| now < *until);
         let is_void = |&(table, _): &(TableId, DiskId), order: &mut RepairOrder| {
             let works = |worker| {
-                disk_list.by_worker(worker).is_some()
-                    && disk_list.condition(worker) == Condition::Sound
+                disk_list.by_worker(worker).is_some() && disk_list.condition(worker).is_readable()
             };
             let would_count = works(order.to.0) && !disk_list.is_leaving(order.to.0);
             let is_late = order.give_up_at <= now;
@@ -545,6 +544,7 @@ impl Repairs {
                 Some((owner, Condition::Sound)) if disk_list.is_leaving(owner.0) => {
                     leaving.push(owner)
                 }
+                Some((owner, Condition::ReadOnly)) => leaving.push(owner),
                 Some((owner, Condition::Sound)) => counted.push(owner),
                 Some((_, Condition::Silent)) => expected_back += 1,
                 Some((_, Condition::HungUp | Condition::GivenUp)) | None => {}

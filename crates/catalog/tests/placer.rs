@@ -817,6 +817,34 @@ fn a_domain_whose_disks_are_all_given_up_counts_as_gone() {
     assert_eq!(bank.place(0, &[], &avoid).len(), 3);
 }
 
+#[test]
+fn a_domain_whose_disks_are_read_only_counts_as_gone_until_one_takes_writes_again() {
+    let mut bank = Bank::new();
+    bank.disk_list(0..5, |n| n / 2);
+    bank.wait(Time::from_secs(2));
+    bank.unsound(&[4], Condition::ReadOnly);
+    for from in 0..5 {
+        let disks = bank.place(from, &[], &[]);
+        assert!(disks.len() == 3 && disks.iter().all(|it| it.id != DiskId(4)), "{disks:?}");
+    }
+    bank.unsound(&[], Condition::ReadOnly);
+    assert!(bank.place(0, &[], &[]).iter().any(|it| it.id == DiskId(4)));
+}
+
+#[test]
+fn a_last_copy_is_copied_from_its_read_only_disk_and_no_worker_leaves_on_its_strength() {
+    let mut bank = Bank::with_a_table();
+    bank.unsound(&[0, 1, 2], Condition::ReadOnly);
+    let orders = bank.orders(100);
+    assert!(!orders.is_empty() && orders.iter().all(|&(_, from, to)| from < 3 && to >= 3));
+
+    let mut bank = Bank::with_a_table();
+    bank.disk_list(0..3, |n| n);
+    bank.unsound(&[1, 2], Condition::ReadOnly);
+    let reliance = bank.placer.reliance(&bank.catalog, &[DiskId(0)].into(), bank.now);
+    assert_eq!(reliance.unwrap().short, 1);
+}
+
 impl Bank {
     /// Has these workers offer the first table all at once, and says which may delete it.
     fn crowd(&mut self, workers: impl IntoIterator<Item = u64>) -> Vec<u64> {

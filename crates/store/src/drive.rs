@@ -28,6 +28,8 @@ pub(crate) struct Drive {
     pace: Arc<Mutex<Pace>>,
     /// Since when the disk has failed every probe.
     failing_since: Arc<Mutex<Option<Instant>>>,
+    /// Since when every probe has found it read-only.
+    read_only_since: Arc<Mutex<Option<Instant>>>,
 }
 
 /// How a disk's reads are getting on.
@@ -55,8 +57,9 @@ const PACE_MEMORY: Duration = Duration::from_secs(30);
 impl Drive {
     pub fn new() -> Drive {
         let turns = || Arc::new(Semaphore::new(TURNS));
-        let (calls, pace, failing_since) = Default::default();
-        Drive { reads: turns(), writes: turns(), deletions: turns(), calls, pace, failing_since }
+        let (reads, writes, deletions) = (turns(), turns(), turns());
+        let (calls, pace, failing_since, read_only_since) = Default::default();
+        Drive { reads, writes, deletions, calls, pace, failing_since, read_only_since }
     }
 
     /// Reads, but fails with `TimedOut` if the disk seems to hang. Another has the same bytes.
@@ -146,10 +149,20 @@ impl Drive {
         oldest.filter(|&age| age >= HUNG_AFTER)
     }
 
-    /// Notes whether the disk has just failed a probe.
-    pub fn note_probe(&self, has_failed: bool) {
-        let mut since = self.failing_since.lock();
-        *since = has_failed.then(|| since.unwrap_or_else(Instant::now));
+    /// Notes what a probe has just found: that the disk fails, or else whether it is read-only.
+    pub fn note_probe(&self, is_read_only: &io::Result<bool>) {
+        for (since, holds) in [
+            (&self.failing_since, is_read_only.is_err()),
+            (&self.read_only_since, matches!(is_read_only, Ok(true))),
+        ] {
+            let mut since = since.lock();
+            *since = holds.then(|| since.unwrap_or_else(Instant::now));
+        }
+    }
+
+    /// Whether it has been read-only for as long as a failing disk is waited for.
+    pub fn stays_read_only(&self) -> bool {
+        self.read_only_since.lock().is_some_and(|since| since.elapsed() >= GIVEN_UP_AFTER)
     }
 
     pub fn is_failing(&self) -> bool {

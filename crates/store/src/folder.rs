@@ -293,6 +293,13 @@ impl Folder {
         }
     }
 
+    /// Whether the kernel refuses all writes, as it does after an error in the journal. The flags of the
+    /// mount do not always show that.
+    pub fn is_read_only(&self) -> bool {
+        let opened = File::options().write(true).open(self.root.join("lock"));
+        opened.is_err_and(|error| error.kind() == ErrorKind::ReadOnlyFilesystem)
+    }
+
     /// Deletes the copies of tables that have been freed, in the background.
     pub fn free(self: Arc<Self>, tables: Vec<TableId>) {
         self.standing.lock().forget(&tables);

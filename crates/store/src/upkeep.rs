@@ -155,7 +155,7 @@ pub(crate) async fn next_watch() {
     tokio::time::sleep_until((*FIRST + WATCH_INTERVAL * (past + 1)).into()).await;
 }
 
-/// Warns for as long as the disk hangs or fails, whether or not anything waits for it.
+/// Warns for as long as the disk hangs, fails or is read-only, whether or not anything waits for it.
 pub(crate) async fn watch_disk(node: Arc<StoreState>) {
     let Some(folder) = &node.folder else { return };
     let (dir, mut reminder) = (folder.root().display(), None::<Patience>);
@@ -165,9 +165,14 @@ pub(crate) async fn watch_disk(node: Arc<StoreState>) {
             Some(time) => Some(format!("has hung for {time:.0?}, and takes no new copies")),
             None => {
                 let probed = folder.clone();
-                let error = folder.drive.read(move || probed.probe()).await.err();
-                folder.drive.note_probe(error.is_some());
-                error.map(|error| format!("is failing: {error}"))
+                let probe = move || probed.probe().map(|()| probed.is_read_only());
+                let found = folder.drive.read(probe).await;
+                folder.drive.note_probe(&found);
+                match found {
+                    Ok(false) => None,
+                    Ok(true) => Some("is read-only, and takes no new copies".into()),
+                    Err(error) => Some(format!("is failing: {error}")),
+                }
             }
         };
         match trouble {

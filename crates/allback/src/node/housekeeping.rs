@@ -56,6 +56,7 @@ impl Housekeeping {
             // Even without a change, for the sake of a new leader, which takes a disk for sound until it hears.
             let is_stale = usage.is_disk_failing
                 || usage.is_disk_given_up
+                || usage.is_disk_read_only
                 || (usage.peak_memory_bytes + usage.saved_bytes > 0 && now.as_secs() % 4 == 0);
             if self.usage.replace(usage) != Some(usage) || is_stale {
                 state.worker.bank_link().send_usage(usage, now);

@@ -123,8 +123,9 @@ impl Attendance {
         match self.link() {
             Some(link) if !links.is_open(link) => Condition::HungUp,
             _ if self.usage.is_disk_given_up => Condition::GivenUp,
-            _ if self.is_present(links) && !self.usage.is_disk_failing => Condition::Sound,
-            _ => Condition::Silent,
+            _ if !self.is_present(links) || self.usage.is_disk_failing => Condition::Silent,
+            _ if self.usage.is_disk_read_only => Condition::ReadOnly,
+            _ => Condition::Sound,
         }
     }
 

@@ -13,6 +13,7 @@ use std::time::Duration;
 use allback::{Client, TableRef, Worker};
 
 use crate::harness::*;
+use crate::spill::mount_small_disk;
 use crate::time_limits::Timed;
 
 /// Banks without workers of their own, and the machines that a test adds.
@@ -203,6 +204,37 @@ fn slow_catcher() {
         again.args(std::env::args().skip(1)).pre_exec(signal_itself);
     }
     crate::tasks::work(Worker::new().task::<Timed>().restart_with(again));
+}
+
+#[test]
+fn the_tables_of_a_read_only_disk_go_to_others_and_puts_do_without_its_domain() {
+    let turn = Turn::take();
+    let story = || {
+        if !mount_small_disk(&turn.path("unused")) {
+            return eprintln!("skipped: this user may not mount a file system");
+        }
+        let mut fleet = Fleet::new(&turn, "--banks 1 --replicas 1");
+        fleet.add(3, "");
+        let old = fleet.put(1);
+        // Three copies still need three disks.
+        let mut fourth = fleet.up.command("worker --domain m0");
+        let fourth = Process::start(fourth.arg("--dir").arg(turn.path("fourth")));
+        let dir = &fleet.machines[2].dir;
+        let mut mount = Command::new("mount");
+        assert_eq!(run(mount.args(["--bind", "-o", "ro"]).args([dir, dir])).code, Some(0));
+        eventually("a put succeeds", || fleet.client.put(contents(10)).is_ok());
+
+        // It has the last copy now, and must still be read.
+        signal(fourth.pid(), libc::SIGKILL);
+        for machine in fleet.machines.drain(..2) {
+            signal(machine.process.pid(), libc::SIGKILL);
+        }
+        fleet.add(1, "");
+        eventually("that is copied", || table_files_in(&fleet.machines[1].dir) > 0);
+        assert!(*fleet.client.map(&old[0]).unwrap() == contents(0));
+    };
+    // The mounts go with their thread, so that the folder can be deleted afterwards.
+    std::thread::scope(|threads| _ = threads.spawn(story));
 }
 
 #[test]
