@@ -102,10 +102,13 @@ struct Search {
 
 /// A disk starts no repair while it sends or receives this many bytes of others.
 pub(crate) const WINDOW: u64 = 64 << 20;
-/// What even the smallest table counts as, for its connection and its fsyncs.
-const MIN_WEIGHT: u64 = WINDOW / 8;
-/// The same while a worker waits to leave. Its notice is short, so its small tables go many at a time.
-const MIN_LEAVING_WEIGHT: u64 = WINDOW / 256;
+/// Each repair takes a connection and fsyncs, so at first only this many small tables fit in a window. Each one
+/// that has not lagged makes room for one more.
+const FEWEST_AT_ONCE: usize = 8;
+/// A notice is short, so the small tables of a worker that waits to leave go this many at a time from the start.
+const MOST_AT_ONCE: usize = 256;
+/// Every timeout looks at every order, so windows do not widen while there are this many.
+const MANY_ORDERS: usize = 1024;
 const REPEAT: Time = Time::from_secs(1);
 /// A repair whose source has not said for this long that it goes on is tried between other disks. The source
 /// itself gives up one that makes no progress, so a repair that is only slow takes as long as it needs.
@@ -300,7 +303,7 @@ impl Repairs {
         to: &DiskOwner,
         now: Time,
     ) -> u64 {
-        let order = RepairOrder::new(record, source, to, Urgency::Routine, now);
+        let order = self.new_order(record, source, to, Urgency::Routine, now);
         let weight = order.weight;
         self.orders.insert((table, to.1.id), RepairOrder { is_move: true, ..order });
         weight
@@ -346,6 +349,7 @@ impl Repairs {
                 // look no worse than the sound ones that had tried to send to them.
                 self.doubted.insert(order.from, now + DOUBTED_FOR);
                 disk_list.shun(to, now);
+                self.paces.entry(to).and_modify(|pace| pace.streak = 0);
             }
             self.inspect(table, record, placement, disk_list);
         }
@@ -463,11 +467,44 @@ impl Repairs {
             let order = RepairOrder {
                 is_challenger,
                 is_stand_in: self.has_order(table) && self.heard_orders(table).next().is_none(),
-                ..RepairOrder::new(record, source, to, urgency, now)
+                ..self.new_order(record, source, to, urgency, now)
             };
             load.add(&order, is_first, now);
             self.orders.insert((table, to.1.id), order);
             self.queue.remove(&turn);
+        }
+    }
+
+    fn new_order(
+        &self,
+        record: &Record,
+        (source, from): &DiskOwner,
+        to: &DiskOwner,
+        urgency: Urgency,
+        now: Time,
+    ) -> RepairOrder {
+        let at_once = match urgency {
+            Urgency::Routine if self.orders.len() >= MANY_ORDERS => FEWEST_AT_ONCE,
+            Urgency::Routine => MOST_AT_ONCE.min(FEWEST_AT_ONCE + self.streak(&to.1)),
+            Urgency::HandOver | Urgency::Rescue => MOST_AT_ONCE,
+        };
+        RepairOrder {
+            source: *source,
+            from: from.id,
+            to: to.clone(),
+            urgency,
+            weight: record.bytes().clamp(WINDOW / at_once as u64, WINDOW),
+            bytes: record.bytes(),
+            began: now,
+            repeat_at: now,
+            give_up_at: now + PATIENCE,
+            has_failed: false,
+            left: None,
+            is_challenger: false,
+            is_unheard: false,
+            is_stand_in: false,
+            is_move: false,
+            patience: Some(now + lags_after(record.bytes())),
         }
     }
 
@@ -563,36 +600,6 @@ impl Repairs {
         let has_source = !disks.is_empty() || !live.leaving.is_empty();
         let expected = if may_wait { copies + expected_back } else { copies };
         (has_source && expected < placement.copies).then_some(live)
-    }
-}
-
-impl RepairOrder {
-    fn new(
-        record: &Record,
-        (source, from): &DiskOwner,
-        to: &DiskOwner,
-        urgency: Urgency,
-        now: Time,
-    ) -> RepairOrder {
-        let least = if urgency == Urgency::Routine { MIN_WEIGHT } else { MIN_LEAVING_WEIGHT };
-        RepairOrder {
-            source: *source,
-            from: from.id,
-            to: to.clone(),
-            urgency,
-            weight: record.bytes().clamp(least, WINDOW),
-            bytes: record.bytes(),
-            began: now,
-            repeat_at: now,
-            give_up_at: now + PATIENCE,
-            has_failed: false,
-            left: None,
-            is_challenger: false,
-            is_unheard: false,
-            is_stand_in: false,
-            is_move: false,
-            patience: Some(now + lags_after(record.bytes())),
-        }
     }
 }
 

@@ -239,6 +239,22 @@ fn repair_keeps_each_disk_to_one_large_table() {
 }
 
 #[test]
+fn small_tables_are_repaired_many_at_a_time_but_only_while_their_new_disk_keeps_up() {
+    let mut bank = Bank::new();
+    bank.disk_list(0..3, |n| n);
+    (0..5000).for_each(|serial| bank.save(table(serial), 1000, [0, 1, 999]));
+    let mut batch_after = |millis| {
+        let orders = bank.orders(millis);
+        orders.iter().for_each(|&(table, _, to)| bank.report_copy(table, to));
+        orders.len()
+    };
+    assert_eq!(batch_after(1000), 8);
+    let batches = Vec::from_iter((0..10).map(|_| batch_after(50)));
+    assert_eq!(batches[6..], [256; 4], "{batches:?}");
+    assert_eq!([batch_after(1500), batch_after(50)], [256, 8]);
+}
+
+#[test]
 fn a_repair_that_fails_or_loses_its_disk_is_tried_elsewhere() {
     let mut bank = Bank::with_a_table();
     bank.disk_list(2..10, |n| n);
