@@ -448,6 +448,12 @@ pub enum Entry {
         exits: Vec<(String, Option<i32>)>,
     },
     Departed(Departure),
+    /// No three disks were there at once between these times. The `earlier` tables may have been saved before.
+    TooFewDisks {
+        from: Time,
+        to: Time,
+        earlier: Vec<String>,
+    },
     /// The zone of each copy of each table, long after the number of zones last changed.
     Spread {
         since: Time,

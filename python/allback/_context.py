@@ -207,7 +207,7 @@ class Context(Tables):
         return self._native.start_put(self._given(data))
 
     def finish_put(self, pending: PendingTable) -> TableRef:
-        """Ends the put of a pending table. It waits for the save where `put` would."""
+        """Waits until a pending table is saved."""
         return self._native.finish_put(pending)
 
     def emit(self, result: object) -> None:

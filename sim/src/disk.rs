@@ -19,6 +19,8 @@ pub(crate) struct Disk {
     /// How long a repair to it takes, and when each that has begun ends.
     pub repair_time: Time,
     pub arriving: BTreeMap<TableId, Time>,
+    /// How long a put's copy to it takes.
+    pub put_time: Time,
     /// When it last confirmed each copy.
     pub taken: BTreeMap<TableId, Time>,
     /// The round in which it has offered its copies, until its next audit.
@@ -38,6 +40,7 @@ impl Disk {
             served_until: Time::ZERO,
             repair_time: Time::ZERO,
             arriving: BTreeMap::new(),
+            put_time: Time::ZERO,
             taken: BTreeMap::new(),
             round: None,
             is_closed: false,

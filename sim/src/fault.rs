@@ -38,6 +38,8 @@ pub enum Fault {
     Notice(Machine),
     /// Each repair to a worker's disk takes this long.
     SlowRepairs(Machine, Duration),
+    /// Each put's copy to a worker's disk takes this long.
+    SlowPuts(Machine, Duration),
     /// Nothing gets from the first machine to the second.
     Cut(Machine, Machine),
     /// Nothing gets from the machines in the first set to those in the second, one bit for each.
@@ -104,6 +106,7 @@ impl World {
             self.apply(Fault::Stall(machine, Duration::ZERO));
             self.apply(Fault::SlowDisk(machine, self.shape.sync_time));
             self.apply(Fault::SlowRepairs(machine, Duration::ZERO));
+            self.apply(Fault::SlowPuts(machine, Duration::ZERO));
             if self.is_needed(machine) || self.machines[machine].is_paused {
                 self.start(machine);
             }
@@ -178,6 +181,9 @@ impl World {
                     self.wake(machine);
                 }
             }
+            Fault::SlowPuts(machine, time) => {
+                self.shared.disks.borrow_mut().entry(machine).and_modify(|it| it.put_time = time);
+            }
             Fault::SlowRepairs(machine, time) => {
                 self.shared.disks.borrow_mut().entry(machine).and_modify(|disk| {
                     disk.repair_time = time;
@@ -229,6 +235,7 @@ impl World {
                 self.replace_disk(machine, |_| Saved::default());
                 if let Some(disk) = self.shared.disks.borrow_mut().get_mut(&machine) {
                     let blank = Disk::new(machine, self.shared.rng().u64(..), disk.domain.clone());
+                    self.shared.checker().wiped(disk.id);
                     self.wiped.push(std::mem::replace(disk, blank));
                 }
             }
@@ -265,9 +272,10 @@ impl World {
         for table in tables {
             let is_saved =
                 checker.state.ids().any(|bank| checker.state.bank(bank).has_saved(table));
-            let has_copy = trusted.clone().any(|disk| disk.tables.contains(&table));
-            let why = format_args!("P7: m{machine} left with the last copy of table {table}");
-            checker.demand(has_copy || !is_saved, why);
+            let keepers = trusted.clone().filter(|disk| disk.tables.contains(&table));
+            let domains = std::collections::BTreeSet::from_iter(keepers.map(|disk| &disk.domain));
+            let why = format_args!("P7: m{machine} left table {table} in the domains {domains:?}");
+            checker.demand(domains.len() >= self.shape.copies.min(2) || !is_saved, why);
         }
     }
 

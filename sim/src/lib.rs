@@ -38,6 +38,7 @@ mod shape;
 mod shared;
 mod storm;
 mod successors;
+mod swaps;
 mod trace;
 mod weather;
 mod workload;
@@ -57,6 +58,7 @@ pub use storm::{
     turnover, unaudited,
 };
 pub use successors::successors;
+pub use swaps::swaps;
 pub use weather::{Health, weather};
 pub use world::World;
 

@@ -57,8 +57,10 @@ pub fn successors(seed: u64, trace: bool) -> Report {
 
     if !well.is_empty() {
         assert!(world.tables_on(well).is_superset(&tables), "P7: the notice was wasted");
-        // One that is slow may still lack the third copy.
-        assert!(has_slow || world.tables_on(old).is_empty(), "a worker was not released");
+    }
+    // One that is slow may still lack the third copy. With fewer than three, the notice ends before a dead one is given up.
+    if well.len() == 3 && !has_slow {
+        assert!(world.tables_on(old).is_empty(), "a worker was not released");
     }
     world.settle()
 }

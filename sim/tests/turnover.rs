@@ -1,6 +1,6 @@
 //! Workers leave with their disks, and failure domains are lost for good.
 
-use allback_sim::{Fault, Machine, Shape, World, ms, run_seeds, successors, turnover};
+use allback_sim::{Fault, Machine, Shape, World, ms, run_seeds, successors, swaps, turnover};
 
 #[test]
 fn no_table_is_lost_while_workers_leave_with_their_disks() {
@@ -17,6 +17,14 @@ fn a_hand_over_passes_over_successors_that_are_dead_paused_or_slow() {
     let (report, failures) = run_seeds(0..30 * cores as u64, cores, 5, successors);
     assert!(failures.is_empty(), "replay with `allback-sim --successors --seed N`: {failures:#?}");
     assert!(report.copies_handed_over > report.seeds, "{report:#?}");
+}
+
+#[test]
+fn no_table_is_saved_on_a_disk_that_was_replaced_or_is_left_in_one_zone() {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from).min(16);
+    let (report, failures) = run_seeds(0..20 * cores as u64, cores, 5, swaps);
+    assert!(failures.is_empty(), "replay with `allback-sim --swaps --seed N`: {failures:#?}");
+    assert!(report.early_puts > 0 && report.copies_handed_over > 0, "{report:#?}");
 }
 
 #[test]

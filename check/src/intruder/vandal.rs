@@ -7,7 +7,7 @@ use allback::credential::Role;
 use allback::limits::MAX_FRAME_BYTES;
 use allback::{BankId, Client, ClientOptions, DiskId, TableId};
 use allback_net::Security;
-use allback_protocol::commit::{Commit, Reply, Request};
+use allback_protocol::commit::{Reply, Request};
 use allback_protocol::message::{Caller, FromBank, Profile, ToBank};
 use allback_protocol::tables::{Answer, Copies, Digest, FromCatalog, ToCatalog};
 use allback_store::Store;
@@ -119,7 +119,7 @@ fn list_disks(intruder: &Intruder) -> Result<()> {
     };
     let digest = Digest { len: 0, checksum: [0; 32], likeness: Default::default() };
     let copies = Copies { table, digest, disks: (0..3_500_000).map(DiskId).collect() };
-    link.send_commit(2, &Commit { saved: vec![copies], ..Commit::default() });
+    link.send(&ToBank::ForCatalog { home: table.home(), message: ToCatalog::Saved(copies) });
     Ok(())
 }
 

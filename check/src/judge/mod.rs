@@ -21,6 +21,7 @@ mod restarts;
 mod scopes;
 mod searches;
 mod service;
+mod shortage;
 mod stops;
 mod tables;
 #[cfg(test)]
@@ -55,6 +56,7 @@ pub fn judge(lines: &[Line], skew: Time) -> Report {
     tables::judge(&history, &mut report);
     orphans::judge(&history, &mut report);
     copies::judge(&history, &mut report);
+    shortage::judge(&history, &mut report);
     nesting::judge(&history, &mut report);
     fences::judge(&history, &mut report);
     drains::judge(&history, &mut report);

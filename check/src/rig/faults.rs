@@ -47,6 +47,8 @@ pub enum Fault {
     StopCramped,
     /// A zone goes silent for good, which counts as healed. So much later, empty machines replace it.
     LoseZone(usize, Ms),
+    /// One of three workers is down, and another loses its disk and stays down until the first has long been back.
+    SwapDisks,
     /// Every task errs on these workers.
     Sick(Who, Ms),
     /// Every task crashes its process on these workers.
@@ -309,6 +311,7 @@ impl Strike<'_> {
                 self.hit(Who::Everything, |c, _| stop_cramped(c, &seats))
             }
             Fault::LoseZone(zone, ms) => self.lose_zone(zone, ms),
+            Fault::SwapDisks => self.hit(Who::AllWorkers, super::shortage::swap_disks),
             Fault::Sick(who, ms) => self.ail(who, Trouble::Broken, ms),
             Fault::Crashing(who, ms) => self.ail(who, Trouble::Fatal, ms),
             Fault::FirstBankDown { silent } => {

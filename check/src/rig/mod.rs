@@ -12,6 +12,7 @@ mod network;
 mod node;
 mod operations;
 pub mod scenarios;
+mod shortage;
 pub mod suite;
 mod weather;
 

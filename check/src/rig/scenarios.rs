@@ -216,6 +216,7 @@ pub const FULL: &[Scenario] = &[
     ]),
     scenario("escrows-calm", LADEN, 1, &[SLOW_SAVES, Calm(15_000), Escrows { void: 0 }]),
     scenario("escrows-brief", LADEN, 1, &[SLOW_SAVES, Again(6, &Crash(Putter)), Pause(Putter, 3_000), Crash(Leader), SOME_VOID]),
+    scenario("escrows-swapped-disks", Layout { banks: 1, workers: 3, ..LADEN }, 1, &[Calm(3_000), SwapDisks, Calm(3_000)]),
     scenario("escrows-kills", LADEN, 1, PUTTERS),
     scenario("escrows-searches", mix(Mix::LadenSearches), 1, PUTTERS),
     scenario("escrows-provers", Layout { load: Load::Rust(Mix::LadenProvers), ..PROVERS }, 1, PUTTERS),

@@ -10,6 +10,8 @@ use allback_protocol::tables::{Copies, Digest, DiskId};
 use allback_protocol::{BankId, TableId, WorkerId};
 use serde::{Deserialize, Serialize};
 
+use crate::Saved;
+
 /// The open tables of one home, and where their saved copies are.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
@@ -38,7 +40,7 @@ pub struct Catalog {
 /// What is known about one open table.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
-    /// What its bytes match, once its put has saved them.
+    /// What its bytes match, once it has been [saved](Saved).
     pub digest: Option<Digest>,
     /// The disks that have a copy, whether or not their workers are running.
     pub disks: Vec<DiskId>,
@@ -52,8 +54,8 @@ pub struct Record {
 /// A change to the catalog, on its way through the bank's log. Applying it twice is harmless.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
-    /// A put or a repair saved these copies.
-    Saved(Copies),
+    /// A put has saved this table, with these bytes.
+    Saved(TableId, Digest, Saved),
     /// This disk turned out to be there, even if it was written off, and to have these tables.
     Found(DiskId, Vec<TableId>),
     /// This disk no longer has these tables.
@@ -66,6 +68,8 @@ pub enum Change {
     Shed(Shedding),
     /// The putter of this table will never save it.
     GivenUp(TableId),
+    /// A table that was saved has these copies too.
+    Copied(Copies),
 }
 
 /// The copies that a disk has offered to delete, and that their tables do not need.
@@ -105,7 +109,7 @@ impl Catalog {
     /// Applies a change, except to tables that have closed meanwhile.
     pub fn apply(&mut self, change: Change) {
         match change {
-            Change::Saved(Copies { table, digest, disks }) => {
+            Change::Saved(table, digest, saved) => {
                 let Some(record) = self.records.get_mut(&table) else { return };
                 if record.digest.is_none() {
                     self.written_off.tables.remove(&table);
@@ -113,9 +117,10 @@ impl Catalog {
                     self.bytes = self.bytes.wrapping_add(digest.len);
                     self.reserved_ids -= usize::from(std::mem::take(&mut record.is_reserved));
                 }
-                if record.digest == Some(digest) {
-                    disks.into_iter().for_each(|disk| record.add(disk));
-                }
+                record.add_copies(digest, saved.disks());
+            }
+            Change::Copied(Copies { table, digest, disks }) => {
+                self.update(vec![table], |record| record.add_copies(digest, &disks));
             }
             Change::GivenUp(table) => {
                 self.update(vec![table], |record| record.is_given_up |= record.digest.is_none());
@@ -263,6 +268,12 @@ impl Record {
 
     pub(crate) fn covers(&self, copies: &Copies) -> bool {
         self.digest == Some(copies.digest) && copies.disks.iter().all(|d| self.disks.contains(d))
+    }
+
+    fn add_copies(&mut self, digest: Digest, disks: &[DiskId]) {
+        if self.digest == Some(digest) {
+            disks.iter().for_each(|&disk| self.add(disk));
+        }
     }
 
     fn add(&mut self, disk: DiskId) {

@@ -102,6 +102,20 @@ impl DiskList {
         self.by_disk(disk).is_some_and(|(worker, _)| self.away.contains(&worker.bank))
     }
 
+    pub fn has_a_bank_away(&self) -> bool {
+        !self.away.is_empty()
+    }
+
+    /// The disks whose workers do not answer or whose banks are away, unless they are leaving or given up.
+    pub fn out_of_touch(&self) -> impl Iterator<Item = &Disk> {
+        let away = self.away.iter().filter_map(|bank| self.banks.get(bank)).flatten();
+        let away = away.filter(|(_, disk)| self.is_away(disk.id));
+        let unsound = self.unsound.values().flat_map(BTreeMap::keys);
+        (unsound.filter_map(|&worker| self.by_worker(worker)).chain(away))
+            .filter(|it| !self.is_leaving(it.0) && self.condition(it.0) != Condition::GivenUp)
+            .map(|(_, disk)| disk)
+    }
+
     /// Whether a live worker has `disk` and is not leaving, at a bank that would say if it had gone.
     ///
     /// One that is silent stays until its fence. Otherwise a table would need fewer copies whenever a worker is late.

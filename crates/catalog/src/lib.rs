@@ -16,12 +16,14 @@ mod proofs;
 mod races;
 mod repair;
 mod samples;
+mod saved;
 mod shortage;
 mod traffic;
 mod tree;
 
 pub use catalog::{Catalog, Change, Record, Shedding};
 pub use placer::{Action, Placer};
+pub use saved::Saved;
 
 /// A hash of this crate's sources. Replicas work together only if theirs are the same.
 pub const SOURCE_HASH: u64 = include!(concat!(env!("OUT_DIR"), "/source_hash"));

@@ -633,10 +633,11 @@ fn no_disk_is_drawn_for_a_hand_over_that_the_disks_which_stay_cannot_improve() {
     let digest = Digest { len: 1, checksum: [0; 32], likeness: Likeness([0; 16]) };
     catalog.open(table);
     let disks = Vec::from_iter((0..3).map(DiskId));
-    catalog.apply(crate::Change::Saved(Copies { table, digest, disks }));
 
     let (mut repairs, mut rng) = (Repairs::default(), Rng::with_seed(1));
     let placement = Placement { bank, copies: 3, is_informed: true };
+    let saved = crate::Saved::for_put(&disks, placement, &list).ok().unwrap();
+    catalog.apply(crate::Change::Saved(table, digest, saved));
     repairs.inspect(table, catalog.get(table).unwrap(), placement, &list);
     repairs.orders(&catalog, placement, &mut list, &mut rng, Time::ZERO);
     assert_eq!((rng, repairs.queue.len()), (Rng::with_seed(1), 0));

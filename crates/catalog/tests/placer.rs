@@ -4,12 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use allback_catalog::{Action, Catalog, Change, Placer};
+use allback_protocol::codec::{decode, encode};
 use allback_protocol::link::Time;
 use allback_protocol::tables::{
     Answer, Condition, Copies, Digest, Disk, DiskId, FromCatalog, Likeness, Sample, ToCatalog,
     Trouble, Urgency,
 };
 use allback_protocol::{BankId, TableId, WorkerId};
+
+#[path = "placer/saved.rs"]
+mod saved;
 
 const HOME: BankId = BankId::FIRST;
 const DIGEST: Digest = Digest { len: 1000, checksum: [0; 32], likeness: Likeness([0; 16]) };
@@ -32,6 +36,12 @@ fn worker(n: u64) -> WorkerId {
 
 fn table(serial: u64) -> TableId {
     TableId::new(HOME, serial)
+}
+
+/// The change that saves `table`, as it comes out of a log.
+fn saving_of(table: TableId, digest: Digest, disks: &[u64]) -> Change {
+    let disks = Vec::from_iter(disks.iter().copied().map(DiskId));
+    Change::Saved(table, digest, decode(&encode(&disks)).unwrap())
 }
 
 impl Bank {
@@ -58,11 +68,7 @@ impl Bank {
 
     fn save(&mut self, table: TableId, len: u64, disks: [u64; 3]) {
         self.catalog.open(table);
-        let (digest, disks) = (
-            Digest { len, checksum: [0; 32], likeness: Likeness([0; 16]) },
-            disks.map(DiskId).into(),
-        );
-        self.catalog.apply(Change::Saved(Copies { table, digest, disks }));
+        self.catalog.apply(saving_of(table, Digest { len, ..DIGEST }, &disks));
     }
 
     fn tell(&mut self, from: u64, message: ToCatalog) -> Vec<Action> {
@@ -121,7 +127,7 @@ impl Bank {
 
     fn report_copy(&mut self, table: TableId, disk: u64) {
         let digest = self.catalog.get(table).unwrap().digest.unwrap();
-        let change = Change::Saved(Copies { table, digest, disks: vec![DiskId(disk)] });
+        let change = Change::Copied(Copies { table, digest, disks: vec![DiskId(disk)] });
         self.catalog.apply(change.clone());
         self.placer.handle_applied(&change, &self.catalog);
     }
@@ -202,10 +208,11 @@ fn copies_go_to_other_banks_only_for_want_of_domains() {
 #[test]
 fn a_put_is_recorded_only_once_its_change_is_applied() {
     let mut bank = Bank::new();
+    bank.disk_list(1..4, |n| n);
     bank.catalog.open(table(0));
     let digest = Digest { len: 9, checksum: [0; 32], likeness: Likeness([0; 16]) };
-    let copies = Copies { table: table(0), digest, disks: vec![DiskId(1)] };
-    let change = Change::Saved(copies.clone());
+    let copies = Copies { table: table(0), digest, disks: [1, 2, 3].map(DiskId).into() };
+    let change = saving_of(table(0), digest, &[1, 2, 3]);
     for _ in 0..2 {
         let actions = bank.tell(1, ToCatalog::Saved(copies.clone()));
         assert_eq!(actions, [Action::Propose(change.clone())]);
@@ -214,8 +221,7 @@ fn a_put_is_recorded_only_once_its_change_is_applied() {
         bank.catalog.apply(change.clone());
         bank.placer.handle_applied(&change, &bank.catalog);
     }
-    let recorded = Action::Send(worker(1), FromCatalog::Answer(table(0), Answer::Recorded));
-    assert_eq!(bank.wait(Time::ZERO), [recorded]);
+    assert_eq!(answers(bank.wait(Time::ZERO)), [(1, Answer::Recorded)]);
     assert_eq!(bank.catalog.bytes(), 9);
 }
 
@@ -703,8 +709,9 @@ fn a_table_is_repaired_as_soon_as_a_worker_has_hung_up_or_is_fenced() {
 fn nobody_is_released_on_the_strength_of_a_disk_that_does_not_answer() {
     for condition in [Condition::Silent, Condition::HungUp, Condition::GivenUp] {
         let (mut bank, tables) = (Bank::new(), [table(0)]);
-        bank.disk_list(0..3, |n| n);
+        bank.disk_list(0..4, |n| n);
         bank.save(table(0), 1000, [0, 1, 2]);
+        bank.report_copy(table(0), 3);
         bank.unsound(&[2], condition);
         for _ in 0..3 {
             bank.wait(Time::from_secs(3));
@@ -1102,7 +1109,7 @@ fn tables_count_as_short_from_the_return_of_an_old_disk_until_its_copies_are_mad
 #[test]
 fn no_disk_goes_on_the_strength_of_unread_copies_though_the_operator_cannot_name_it() {
     let mut bank = Bank::with_a_table();
-    bank.disk_list(2..3, |n| n);
+    bank.disk_list(1..3, |n| n);
     bank.reads_copies = false;
     let ask = |bank: &mut Bank| {
         bank.wait(Time::from_secs(1));
@@ -1136,7 +1143,7 @@ fn a_reader_that_comes_before_the_save_hears_of_the_putter_and_then_of_the_sourc
     }
     assert_eq!(bank.placer.missed().count(), 0, "no operator is needed");
 
-    let change = Change::Saved(Copies { table: early, digest: DIGEST, disks: vec![DiskId(4)] });
+    let change = saving_of(early, DIGEST, &[4, 5, 6]);
     bank.catalog.apply(change.clone());
     bank.placer.handle_applied(&change, &bank.catalog);
     let told = answers(bank.wait(Time::ZERO));

@@ -16,7 +16,7 @@ use crate::standing::{FailedRun, MAX_SUCCESSES, Successes};
 use crate::status::TakeBacks;
 use crate::summary::QueueSummary;
 use crate::suspension::{self, Progress};
-use crate::tables::{Copies, Likeness};
+use crate::tables::Likeness;
 pub use crate::task::Report;
 use crate::task::{Kind, Members, Output, Place, Spawn, TableIds};
 use crate::{AccountId, BankId, EscrowId, JobId, TableId, TaskId, codec, resumption};
@@ -83,8 +83,6 @@ pub struct Commit<'a> {
     pub cleared: Cleared,
     /// How many of its handles are to reserved ids that it has not used yet.
     pub reserved_ids: u32,
-    /// Copies of this bank's new tables. Nobody else can learn of those before this is applied.
-    pub saved: Vec<Copies>,
     /// Each gets a [`Reply`] in the receipt.
     #[serde(deserialize_with = "codec::at_most::<MAX_REQUESTS, _, _>")]
     pub requests: Vec<Request>,

@@ -56,7 +56,7 @@ impl Role {
 
     /// Whether it may send `commit`, whatever the requests in it.
     pub fn may_commit(self, commit: &Commit) -> bool {
-        let Commit { logged, sent, claimed, reports, staged, crash, saved, .. } = commit;
+        let Commit { logged, sent, claimed, reports, staged, crash, .. } = commit;
         let Commit { finished, confirmed, flushed, erred, given_up, passed, hindrances, .. } =
             commit;
         let made =
@@ -71,8 +71,7 @@ impl Role {
             + commit.replaceable.len();
         let moved = given_up.len() + passed.len() + hindrances.len() + commit.disowned.len();
         let tasks = made + ended + moved + commit.summary.as_ref().map_or(0, |it| it.stocks.len());
-        self.is_trusted()
-            || (tasks == 0 && reports.is_empty() && crash.is_none() && saved.is_empty())
+        self.is_trusted() || (tasks == 0 && reports.is_empty() && crash.is_none())
     }
 
     /// Whether it may take banks and workers out of the cluster.

@@ -50,6 +50,7 @@ mod pack;
 mod packs;
 mod patience;
 mod peers;
+mod placed;
 mod precedence;
 mod proof;
 mod put;

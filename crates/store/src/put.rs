@@ -1,4 +1,4 @@
-//! A put: ask home where, send the bytes to all those disks at once, and tell home once they are safe.
+//! A put's copies: ask home where, and send the bytes to all those disks at once.
 //!
 //! A copy that fails is replaced. One that lags is not given up, since it may be the best to be had:
 //! a spare is started beside it, and the first to finish counts. But when this node's own link is at
@@ -9,17 +9,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use allback_protocol::TableId;
-use allback_protocol::tables::{
-    Answer, Copies, Digest, Disk, DiskId, Redundancy, ToCatalog, Trouble,
-};
-use tokio::sync::OnceCell;
+use allback_protocol::tables::{Answer, Digest, Disk, DiskId, Redundancy, ToCatalog, Trouble};
 use tokio::task::{AbortHandle, Id, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::blocking::joined;
 use crate::copy::{Original, Partner, Progress};
 use crate::drive::HUNG_AFTER;
-use crate::manifest::Manifest;
 use crate::node::StoreState;
 use crate::patience::Patience;
 use crate::peers::Stall;
@@ -27,18 +23,13 @@ use crate::precedence::Putter;
 use crate::wire::{Failure, Refusal};
 use crate::{StoreError, TableBytes};
 
-const RETRY: Duration = Duration::from_millis(200);
+pub(crate) const RETRY: Duration = Duration::from_millis(200);
 /// How often a put looks how far its copies have come.
 const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 /// How long a put waits for frees to make room on disks that refuse it.
 const FULL_WAIT: Duration = Duration::from_secs(3);
 /// A spare must promise to gain this much, besides being twice as quick.
 const WORTH_A_SPARE: Duration = Duration::from_secs(1);
-/// Less than a lease.
-const FRESH_FOR: Duration = Duration::from_secs(2);
-/// If nobody has come for a put's copies after this long, home is told of them all the same. Until it knows,
-/// it neither repairs them nor lets their workers leave.
-pub(crate) const UNCLAIMED_AFTER: Duration = Duration::from_millis(200);
 
 /// Why a put has ended without its copies.
 #[derive(Debug)]
@@ -55,103 +46,39 @@ impl From<StoreError> for Unplaced {
     }
 }
 
-/// The copies that a put has made, and all that it needs to make them again.
-pub(crate) struct Placed {
-    copies: Copies,
-    recorded: OnceCell<()>,
-    node: Arc<StoreState>,
+/// What is to be put.
+#[derive(Clone)]
+pub(crate) struct Order {
+    pub node: Arc<StoreState>,
+    pub table: TableId,
+    pub digest: Digest,
     bytes: TableBytes,
-    manifest: Arc<Manifest>,
-    putter: Option<Putter>,
-    began: Instant,
+    original: Arc<Original>,
+    /// Whether its run may have room for other tables.
+    has_others: bool,
 }
 
-impl Placed {
+impl Order {
     pub async fn new(
         node: Arc<StoreState>,
         table: TableId,
         bytes: TableBytes,
         putter: Option<Putter>,
-    ) -> Result<Placed, Unplaced> {
+    ) -> Result<Order, StoreError> {
         let manifest = bytes.manifest().await.map_err(|cause| bytes.blame(&cause))?;
-        let copies = Copies { table, digest: manifest.digest(table), disks: Vec::new() };
         let putter =
             putter.map(|it| Putter { has_others: it.has_others || bytes.is_spooled(), ..it });
-        let (recorded, began) = (OnceCell::new(), Instant::now());
-        let mut placed = Placed { copies, recorded, node, bytes, manifest, putter, began };
-        placed.copies.disks = placed.make_copies().await?;
-        Ok(placed)
-    }
-
-    /// Its copies, if they are so new that home could not yet know of the loss of any.
-    pub fn fresh(&self) -> Option<Copies> {
-        (self.began.elapsed() < FRESH_FOR).then(|| self.copies.clone())
-    }
-
-    /// The copies that home must still be told of. Unless they are fresh, it is asked whether their disks
-    /// are still there, and those that are not are replaced.
-    pub async fn checked(&self) -> Result<Copies, Unplaced> {
-        if let Some(copies) = self.fresh() {
-            return Ok(copies);
-        }
-        self.record().await?;
-        Ok(Copies { disks: self.make_copies().await?, ..self.copies })
-    }
-
-    /// Tells home of the copies as they were first made.
-    pub async fn record(&self) -> Result<(), StoreError> {
-        let record = || record(self.node.clone(), self.copies.clone());
-        self.recorded.get_or_try_init(record).await.copied()
-    }
-
-    /// It makes none if home has enough on record.
-    async fn make_copies(&self) -> Result<Vec<DiskId>, Unplaced> {
-        let (node, Copies { table, digest, .. }) = (&self.node, self.copies.clone());
-        let put = Put {
-            original: Arc::new(Original::Given(
-                self.bytes.clone(),
-                self.manifest.clone(),
-                self.putter,
-            )),
-            bytes: self.bytes.clone(),
-            table,
-            digest,
-            has_others: self.putter.is_some_and(|it| it.has_others),
-            need: Redundancy::full(usize::MAX),
-            saved: Vec::new(),
-            running: Vec::new(),
-            tasks: JoinSet::new(),
-            failures: Vec::new(),
-            suspects: node.peers.suspects(),
-            quickest: None,
-            outrun: 0,
-            stall: Stall::default(),
-            node: node.clone(),
-        };
-        let disks = put.run().await?;
-        // Home may hear of it only with the next commit, and the putter's readers need not wait for that.
-        if let Some(folder) = node.folder.as_ref().filter(|folder| disks.contains(&folder.id)) {
-            folder.confirm(table, digest);
-        }
-        Ok(disks)
+        let (digest, has_others) = (manifest.digest(table), putter.is_some_and(|it| it.has_others));
+        let original = Arc::new(Original::Given(bytes.clone(), manifest, putter));
+        Ok(Order { node, table, digest, bytes, original, has_others })
     }
 }
 
-pub(crate) async fn record(node: Arc<StoreState>, copies: Copies) -> Result<(), StoreError> {
-    let Copies { table, digest, .. } = copies;
-    let outcome = |answer| match answer {
-        Answer::Recorded => Some(Ok(())),
-        Answer::OtherBytes(of) if of == digest => Some(Err(other_bytes(table))),
-        _ => None,
-    };
-    node.homes.ask(table, ToCatalog::Saved(copies), outcome).await?
-}
-
-fn other_bytes(table: TableId) -> StoreError {
+pub(crate) fn other_bytes(table: TableId) -> StoreError {
     StoreError::Unreadable(format!("table {table} has been saved with other bytes"))
 }
 
-struct Put {
+pub(crate) struct Put {
     node: Arc<StoreState>,
     table: TableId,
     digest: Digest,
@@ -194,16 +121,38 @@ struct Prospect<'a> {
 }
 
 impl Put {
-    /// Goes on until enough failure domains have a copy, and returns their disks.
-    async fn run(mut self) -> Result<Vec<DiskId>, Unplaced> {
+    /// One that goes on from the copies on the `saved` disks.
+    pub fn new(order: &Order, saved: Vec<Disk>) -> Put {
+        let Order { node, table, digest, bytes, original, has_others } = order.clone();
+        Put {
+            original,
+            bytes,
+            table,
+            digest,
+            has_others,
+            need: Redundancy::full(usize::MAX),
+            saved,
+            running: Vec::new(),
+            tasks: JoinSet::new(),
+            failures: Vec::new(),
+            suspects: node.peers.suspects(),
+            quickest: None,
+            outrun: 0,
+            stall: Stall::default(),
+            node,
+        }
+    }
+
+    /// Goes on until enough failure domains have been given a copy, and returns their disks.
+    pub async fn run(mut self) -> Result<Vec<Disk>, Unplaced> {
         let (began, mut patience) = (Instant::now(), Patience::new());
         let mut next_question = began;
         while !self.is_met_by(&self.saved) {
             self.look_for_lag();
             self.give_up_the_outrun();
             if self.wants_a_disk() && Instant::now() >= next_question && !self.place().await? {
-                // Home has enough copies on record.
-                if self.need.copies == 0 {
+                // Home has enough copies on record, or needs no more than these.
+                if self.is_met_by(&self.saved) {
                     break;
                 }
                 if self.falls_short() {
@@ -247,7 +196,7 @@ impl Put {
             .iter()
             .filter(|it| it.lag.is_some())
             .for_each(|it| self.node.peers.suspect(it.disk.id));
-        Ok(self.saved.iter().map(|disk| disk.id).collect())
+        Ok(self.saved)
     }
 
     /// Whether its run has room that an older one may be waiting for.

@@ -120,6 +120,10 @@ async fn answer(
         Wish::Save(save) => {
             arrival::receive(node, table, save, is_trusted, incoming, outgoing).await
         }
+        Wish::HasCopy => match node.folder.as_ref().is_some_and(|it| it.contains(table)) {
+            true => Ok(Reply::Saved),
+            false => Err(Refusal::NoCopy.into()),
+        },
         Wish::Errand(order) => {
             busy(outgoing, Box::pin(errands::serve(node, *order)).map(Ok)).await.map(Reply::Errand)
         }

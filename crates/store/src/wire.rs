@@ -58,6 +58,8 @@ pub(crate) enum Wish {
     /// A save that is given up once the disk is, since home can then name another.
     Repair(Save),
     Errand(Box<Order>),
+    /// Asks whether the disk still has its copy. Answered by [`Reply::Saved`].
+    HasCopy,
 }
 
 /// Begins one of the streams that bring the chunks of a new copy.
@@ -226,7 +228,7 @@ impl Wish {
             Wish::Get { digest, .. } => digest.len,
             Wish::Parts { ranges, .. } => ranges.len().saturating_mul(CHUNK_BYTES) as u64,
             Wish::Save(save) | Wish::Repair(save) => save.manifest.len(),
-            Wish::Unsaved { .. } => 0,
+            Wish::Unsaved { .. } | Wish::HasCopy => 0,
             Wish::Errand(_) => allback_place::OBJECT_BYTES as u64,
         }
     }

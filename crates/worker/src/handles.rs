@@ -80,8 +80,6 @@ struct Reach {
     /// Once backed, a table stays so until its last handle is gone.
     is_backed: AtomicBool,
     is_asked_for: AtomicBool,
-    /// Whether it is new, and its home does not know yet where its bytes are.
-    is_unrecorded: AtomicBool,
     /// [`SAVED`], which is for good, or [`UNKNOWN`], or the serial number of its unsaved table.
     standing: AtomicU64,
     doubt: AtomicU8,
@@ -104,7 +102,7 @@ impl Handle {
     }
 
     fn new(table: TableId, nonce: u64) -> Handle {
-        let (carriers, borrowers, is_backed, is_asked_for, is_unrecorded) = Default::default();
+        let (carriers, borrowers, is_backed, is_asked_for) = Default::default();
         let standing = AtomicU64::new(UNKNOWN);
         let reach = Reach {
             table,
@@ -116,7 +114,6 @@ impl Handle {
             borrowers,
             is_backed,
             is_asked_for,
-            is_unrecorded,
             standing,
             doubt: AtomicU8::new(0),
         };
@@ -440,9 +437,7 @@ impl Tables {
 
     /// Whether this worker's own shares can cover a loan of it, and a borrower can find its bytes.
     pub fn is_lendable(&self, handle: &Handle) -> bool {
-        handle.is_backed()
-            && !handle.0.is_unrecorded.load(Relaxed)
-            && self.unsaved_tables.saver(handle).is_none()
+        handle.is_backed() && self.unsaved_tables.saver(handle).is_none()
     }
 
     pub fn wants_any(&self) -> bool {
@@ -451,10 +446,6 @@ impl Tables {
 
     pub fn take_wanted(&mut self) -> impl Iterator<Item = TableId> + use<> {
         std::mem::take(&mut self.wanted).into_iter().map(|handle| handle.table())
-    }
-
-    pub fn set_recorded(&mut self, table: TableId, is_recorded: bool) {
-        self.handles.get(&table).inspect(|it| it.0.is_unrecorded.store(!is_recorded, Relaxed));
     }
 
     /// Like [`Tables::handle`], when the share is the worker's own and not a task's.

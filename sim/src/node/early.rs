@@ -82,7 +82,7 @@ impl Identity {
             if self.shared.checker().is_stormy() && one_in(&mut self.shared.rng(), 24) {
                 return Some(Stage::GivenUp);
             }
-            self.record(self.save_copies(table).await.ok()?).await.ok()?;
+            self.save(table).await.ok()?;
             Some(Stage::Needless)
         };
         let announce = async {

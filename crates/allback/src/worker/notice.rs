@@ -200,8 +200,8 @@ async fn remind(identity: &Arc<Identity>) {
         sleep(REMIND_EVERY).await;
         if copies > 0 && awaited(identity) == copies {
             tracing::warn!(
-                "staying until {copies} copies of tables are replaced, which takes their banks and room on a \
-                 worker that stays; another signal gives that up"
+                "staying until {copies} copies of tables are replaced, which takes their banks and room on \
+                 workers that stay, in two failure domains; another signal gives that up"
             );
         }
     }

@@ -1,6 +1,5 @@
 //! Applies a commit: pools the shares of what ended, and divides them among what began.
 
-use allback_catalog::Change;
 use allback_credit::{Ledger, Pool};
 use allback_protocol::commit::{Commit, Flush, Hindrance, Part, Report};
 use allback_protocol::credential::Role;
@@ -27,18 +26,11 @@ use super::returned::Cause;
 use super::task::Task;
 use super::task_report::TaskReport;
 use super::vetting::{Breach, check_settled, read_commit, spawns, vet};
-use super::{Bank, Effect, early_payloads, marks};
+use super::{Bank, early_payloads, marks};
 
 impl Bank {
     /// Applies a worker's next commit. Repeats, and commits of the fenced, change nothing.
-    pub(super) fn commit(
-        &mut self,
-        worker: WorkerId,
-        role: Role,
-        seq: u64,
-        commit: &[u8],
-        effects: &mut Vec<Effect>,
-    ) {
+    pub(super) fn commit(&mut self, worker: WorkerId, role: Role, seq: u64, commit: &[u8]) {
         if self.identities.live.get(&worker).is_none_or(|identity| seq != identity.commits + 1) {
             return;
         }
@@ -50,10 +42,7 @@ impl Bank {
             Ok((commit, lenders))
         });
         match checked {
-            Ok((mut commit, lenders)) => {
-                effects.extend(
-                    commit.saved.drain(..).map(|copies| self.change_catalog(Change::Saved(copies))),
-                );
+            Ok((commit, lenders)) => {
                 early_payloads::send(self, worker, &commit.staged);
                 self.apply_commit(worker, role, commit, lenders);
             }

@@ -36,8 +36,7 @@ impl Releases {
     }
 }
 
-/// A put of which nothing has been heard for so long has lost its putter. One that lives reports its copies within a
-/// lease of making the last, and has them checked if that has taken long.
+/// A put of which nothing has been heard for so long has lost its putter. If it is only slow, it replaces that copy.
 const ABANDONED: Time = Time::from_secs(10);
 
 impl Placer {
@@ -113,9 +112,11 @@ impl Placer {
                 Some(&Record { digest: None, is_reserved, .. }) => {
                     self.holders.entry(table).or_default().insert(from, now);
                     // Only a table with a reserved id can outlive its putter unsaved.
-                    is_reserved
+                    let is_abandoned = is_reserved
                         && now >= *self.unplaced.entry(table).or_insert(now) + ABANDONED
-                        && !self.unsaved.is_being_saved(table)
+                        && !self.unsaved.is_being_saved(table);
+                    self.abandoned.extend(is_abandoned.then_some(table));
+                    is_abandoned
                 }
                 Some(record) => {
                     self.repairs.inspect(table, record, self.placement, &self.disk_list);

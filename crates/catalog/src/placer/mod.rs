@@ -2,6 +2,7 @@
 
 mod judge;
 mod leaving;
+mod saving;
 mod surplus;
 mod unsaved;
 
@@ -29,7 +30,7 @@ use crate::samples::Samples;
 use crate::shortage::Shortage;
 use crate::traffic::Traffic;
 use crate::tree::Tree;
-use crate::{Catalog, Change, Record};
+use crate::{Catalog, Change, Record, Saved};
 
 /// What a bank's leader does about tables. Make a new one for each term.
 pub struct Placer {
@@ -69,6 +70,8 @@ pub struct Placer {
     proofs: Proofs,
     /// Since when a leaving worker has waited for each unsaved table, with no word of its put.
     unplaced: BTreeMap<TableId, Time>,
+    /// Those for which a leaving worker has stopped waiting. Should their puts go on after all, its copy must not count.
+    abandoned: BTreeSet<TableId>,
     /// When each disk that is written off has first been heard of again.
     returning: BTreeMap<DiskId, Time>,
     /// The same for a copy of each table that is written off.
@@ -142,6 +145,7 @@ impl Placer {
             samples: Samples::new(seed),
             proofs: Proofs::default(),
             unplaced: BTreeMap::new(),
+            abandoned: BTreeSet::new(),
             returning: BTreeMap::new(),
             returning_tables: BTreeMap::new(),
             trials: BTreeMap::new(),
@@ -188,12 +192,10 @@ impl Placer {
             }
             ToCatalog::Place { table, digest, covered, avoid } => {
                 let Some(record) = self.look_up(from, table, catalog) else { return };
-                let sound = record.disks.iter().filter(|&&disk| self.disk_list.is_sound(disk));
                 if record.digest.is_none() {
                     self.announced.insert(table, digest);
                     self.unplaced.remove(&table);
-                } else if sound.count() >= self.placement.copies {
-                    // Not `Recorded`: a late one of those may speak of disks that have since gone.
+                } else if self.is_saved(record) {
                     let (disks, need) = (Vec::new(), Redundancy::full(0));
                     return self.answer(from, table, Answer::Placement { disks, need });
                 } else if !self.placement.is_informed {
@@ -214,14 +216,15 @@ impl Placer {
                 let back = tried.filter(|disk| copies.disks.contains(disk));
                 self.actions.extend(back.map(|disk| Action::Propose(Change::Found(disk, vec![]))));
                 if let Some(record) = self.look_up(from, copies.table, catalog) {
-                    self.record(from, copies, record);
+                    self.note_copies(from, copies, record);
                 }
             }
             ToCatalog::Locate(table) | ToCatalog::Find(table) => {
                 let passes_on = matches!(message, ToCatalog::Locate(_));
                 if let Some(record) = self.look_up(from, table, catalog) {
                     if self.has_no_copy(record) && !self.unsaved.is_being_saved(table) {
-                        if catalog.is_written_off(table, record) {
+                        // Whoever waits for an early put's save would take its table for one that was saved.
+                        if catalog.is_written_off(table, record) && !record.is_reserved {
                             return self.answer(from, table, Answer::Lost);
                         }
                         self.missed.note(table, None, now);
@@ -267,6 +270,7 @@ impl Placer {
             ToCatalog::Leaving(round, tables) => self.hand_over(from, round, tables, catalog, now),
             ToCatalog::Verified(table) => {
                 self.note_proof(from, table, catalog);
+                self.confirm_hearsay(from, table, catalog);
                 self.note_verified(from, table, catalog, now);
             }
             ToCatalog::Sampled(sample, lost) => self.note_sample(from, sample, lost, catalog, now),
@@ -302,24 +306,13 @@ impl Placer {
     /// Learns that `change` has been applied to `catalog`.
     pub fn handle_applied(&mut self, change: &Change, catalog: &Catalog) {
         let changed = match change {
-            Change::Saved(copies) => {
-                self.repairs.finish(copies);
-                self.announced.remove(&copies.table);
-                if catalog.get(copies.table).is_some_and(|record| record.covers(copies)) {
-                    for &disk in &copies.disks {
-                        let Some(&(worker, _)) = self.disk_list.by_disk(disk) else { continue };
-                        self.count_copy(copies.table, worker);
-                        self.proofs.note_sound(copies.table, worker);
-                        self.expected
-                            .entry(worker)
-                            .or_default()
-                            .push((copies.table, Some(copies.digest)));
-                    }
-                    if let Some(saver) = self.savers.remove(&copies.table) {
-                        self.answer(saver, copies.table, Answer::Recorded);
-                    }
-                }
-                self.answer_readers(copies.table, catalog);
+            Change::Saved(table, digest, saved) => {
+                let disks = saved.disks().to_vec();
+                self.note_recorded(&Copies { table: *table, digest: *digest, disks }, catalog);
+                std::slice::from_ref(table)
+            }
+            Change::Copied(copies) => {
+                self.note_recorded(copies, catalog);
                 std::slice::from_ref(&copies.table)
             }
             Change::Found(disk, tables) => {
@@ -352,6 +345,7 @@ impl Placer {
         self.announced.remove(&table);
         self.unsaved.forget(table);
         self.unplaced.remove(&table);
+        self.abandoned.remove(&table);
         self.trials.remove(&table);
         self.proofs.forget(table);
         self.returning_tables.remove(&table);
@@ -364,6 +358,7 @@ impl Placer {
         self.placement.is_informed = now >= self.informed_at;
         catalog.leaving.iter().for_each(|&worker| self.disk_list.note_leaving(worker));
         self.growth.watch(&self.disk_list, now);
+        self.growth.watch_absences(&self.disk_list, now);
         self.disk_list.forgive(now);
         self.missed.forget_old(now);
         self.unsaved.tick(now);
@@ -521,17 +516,6 @@ impl Placer {
         let chosen = disks.iter().map(|disk| disk.id).collect();
         self.answer(from, table, Answer::Placement { disks, need });
         chosen
-    }
-
-    fn record(&mut self, from: WorkerId, copies: Copies, record: &Record) {
-        // Once a table is saved, only those who have disks are believed about more. Audits find the rest.
-        let is_hearsay = record.digest.is_some() && self.disk_list.by_worker(from).is_none();
-        if is_hearsay || record.covers(&copies) {
-            self.answer(from, copies.table, Answer::Recorded);
-        } else {
-            self.savers.insert(copies.table, from);
-            self.actions.push_back(Action::Propose(Change::Saved(copies)));
-        }
     }
 
     fn locate(
@@ -713,7 +697,9 @@ impl Placer {
         for &(worker, _) in staying.filter_map(|&disk| self.disk_list.by_disk(disk)) {
             self.sweep.census.rely_on(worker);
         }
-        if absent.len() > self.placement.copies && !is_short {
+        if absent.len() > self.placement.copies
+            && Saved::to_last(&record.disks, self.placement, &self.disk_list).is_some()
+        {
             self.actions.push_back(Action::Propose(Change::Lost(absent[0], vec![table])));
         }
     }

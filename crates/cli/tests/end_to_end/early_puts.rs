@@ -248,13 +248,25 @@ fn expect_reads(job: &Job, reads: u64) {
 #[test]
 fn a_job_ends_though_none_of_its_tables_can_be_saved_and_their_saves_stop() {
     let stuck = Stuck::new("");
-    for (name, put) in [("put", Put), ("writer", Write), ("pending", StartAndFinish)] {
+    for (name, put) in [("put", Put), ("writer", Write)] {
         let job = stuck.submit(name, vec![put, Away(vec![Line(2000, Vec::new())])]);
         assert_eq!(done(&job).tally.finished, 2003);
     }
     expect_reads(&stuck.submit("own", vec![Put, Read, Pause(vec![Spawn(Vec::new())])]), 1);
     stuck.up.expect_no_tables(&stuck.client);
     within(30, "no put waits", || !stuck.up.run("status").stdout.contains("operator"));
+}
+
+#[test]
+fn finish_put_waits_for_the_save_of_a_large_table() {
+    let stuck = Stuck::new("");
+    let after = stuck.trace("after");
+    let job = stuck.submit("job", vec![StartAndFinish, Note(after.clone())]);
+    let is_waiting = || stuck.up.run("status").stdout.contains("operator");
+    within(30, "the save waits for a disk", || is_waiting() || !after.pids().is_empty());
+    assert!(after.pids().is_empty(), "it has returned with two copies");
+    stuck.heal();
+    done(&job);
 }
 
 #[test]

@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use allback::BankId;
 use allback::credential::Role;
+use allback::{BankId, DiskId, TableId};
 use allback_net::{Connection, Security, Service};
 use allback_protocol::codec::{decode, encode};
 use allback_protocol::commit::{Commit, Reply, Request};
@@ -27,20 +27,21 @@ fn only_its_putter_says_which_bytes_a_table_has() {
         };
         let replies = ask(&mut putter, &ToBank::Commit { seq: 1, commit: &open }, opened).await;
         let Some([Reply::Table(table, _)]) = replies.as_deref() else { panic!("{replies:?}") };
+        let disk = find_disk(&mut putter, *table).await;
         let copies = |byte| {
             let digest = Digest { len: 1, checksum: [byte; 32], likeness: Likeness([0; 16]) };
-            Copies { table: *table, digest, disks: Vec::new() }
+            Copies { table: *table, digest, disks: vec![disk] }
         };
         let saved = |byte| ToBank::ForCatalog {
             home: BankId::FIRST,
             message: ToCatalog::Saved(copies(byte)),
         };
 
-        // Once the commit is answered or refused, both have been through the log.
+        // Once the commit is answered, all that came before it has been through the log.
         let forge = async {
             let mut forger = join(&up).await;
             forger.send(&encode(&saved(2))).await.unwrap();
-            let commit = encode(&Commit { saved: vec![copies(2)], ..Commit::default() });
+            let commit = encode(&Commit::default());
             let is_over = |it: FromBank| {
                 matches!(it, FromBank::Receipt { .. } | FromBank::Fenced).then_some(())
             };
@@ -56,6 +57,18 @@ fn only_its_putter_says_which_bytes_a_table_has() {
         };
         assert_eq!(ask(&mut putter, &saved(1), answer).await, Some(Answer::Recorded));
     });
+}
+
+async fn find_disk(putter: &mut Connection, table: TableId) -> DiskId {
+    let digest = Digest { len: 1, checksum: [1; 32], likeness: Likeness([0; 16]) };
+    let message = ToCatalog::Place { table, digest, covered: Vec::new(), avoid: Vec::new() };
+    let first = |message: FromBank| match message {
+        FromBank::Catalog(FromCatalog::Answer(_, Answer::Placement { disks, .. })) => {
+            disks.first().map(|disk| disk.id)
+        }
+        _ => None,
+    };
+    ask(putter, &ToBank::ForCatalog { home: BankId::FIRST, message }, first).await.unwrap()
 }
 
 async fn join(up: &Up) -> Connection {

@@ -38,8 +38,7 @@ fn a_hello_with_a_long_host_name_is_turned_away() {
 fn a_commit_with_a_long_name_or_list_gets_its_sender_fenced() {
     let turn = Turn::take();
     let up = Up::new(&turn, SMALL);
-    let (digest, extent) =
-        (Digest { len: 0, checksum: [0; 32], likeness: Default::default() }, Default::default());
+    let extent = Default::default();
     let submit = |name: &str, type_name: &str| {
         let (name, type_name, (tables, likeness, payload)) =
             (name.into(), type_name.into(), Default::default());
@@ -65,9 +64,7 @@ fn a_commit_with_a_long_name_or_list_gets_its_sender_fenced() {
     let commits = |table| {
         let references = vec![(table, extent); 200_000];
         let outer = Request::OpenTableWith(Contents { references, cleanup: None, job: None });
-        let saved = vec![Copies { table, digest, disks: (0..1000).map(DiskId).collect() }];
         [
-            Commit { saved, ..Commit::default() },
             asking([Request::Pin { name: long.clone(), table, extent }]),
             asking([submit(&long, "task")]),
             asking([submit("job", &long)]),
@@ -77,7 +74,7 @@ fn a_commit_with_a_long_name_or_list_gets_its_sender_fenced() {
     };
     // Without credentials a client has the rights of a replica, and its commits are read only later.
     for role in [Role::Client, Role::Replica] {
-        for n in 0..6 {
+        for n in 0..5 {
             let mut client = Link::join(&up, role, "client".into()).unwrap();
             let commit = commits(client.open(Request::OpenTable)).into_iter().nth(n).unwrap();
             assert!(client.commit(commit).is_none(), "{role}, commit {n}");

@@ -209,13 +209,16 @@ fn slow_catcher() {
 fn the_last_workers_fail_if_nobody_comes_and_their_folders_still_serve() {
     let turn = Turn::take();
     let mut fleet = Fleet::new(&turn, "--banks 1 --replicas 1");
-    fleet.add(2, "");
-    fleet.add(1, "--count 1 --drain-timeout 500ms");
+    fleet.add(1, "");
+    fleet.add(2, "--count 1 --drain-timeout 500ms");
     let tables = fleet.put(5);
-    fleet.up.run("drain m0 m1 --wait --json").json();
-    see_off(fleet.machines.drain(..2).collect());
-    give_notice(&fleet.machines);
-    assert_eq!(fleet.machines.remove(0).process.finish().code, Some(1));
+    fleet.up.run("drain m0 --wait --json").json();
+    see_off(fleet.machines.drain(..1).collect());
+    // The first of these would leave the tables in one domain, and the second in none.
+    for last in fleet.machines.drain(..) {
+        give_notice(std::slice::from_ref(&last));
+        assert_eq!(last.process.finish().code, Some(1));
+    }
 
     fleet.started = 2;
     fleet.add(1, "--count 1 --drain-timeout 500ms");
@@ -226,7 +229,7 @@ fn the_last_workers_fail_if_nobody_comes_and_their_folders_still_serve() {
 
 #[test]
 fn no_worker_leaves_on_the_strength_of_copies_that_are_damaged_where_nobody_has_read() {
-    for (leavers, successors) in [(2, 0), (1, 0), (2, 1)] {
+    for (leavers, successors) in [(1, 0), (2, 1)] {
         let turn = Turn::take();
         let mut fleet = Fleet::new(&turn, "--banks 1 --replicas 1");
         fleet.add(3, "--drain-timeout 5m");

@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 use super::crew::{Crew, UNDER_WAY};
 use super::{Done, Errand, MAX_TABLES, MoveError};
 use crate::node::StoreState;
-use crate::{Store, StoreError, put};
+use crate::{Store, StoreError};
 
 /// The tables of one errand, and the objects that their pieces count in.
 type Batch = (Vec<(TableId, Content)>, Vec<Object>);
@@ -49,13 +49,8 @@ impl Import {
     async fn load(&self, (tables, objects): Batch) -> Result<(), MoveError> {
         let announcements = tables.iter().map(|(table, content)| self.announce(*table, content));
         let disks = try_join_all(announcements).await?.swap_remove(0);
-        let pick = |done| if let Done::Loaded(copies) = done { Some(copies) } else { None };
-        let saved = self.crew.run(Errand::Load(tables, objects), &disks, pick).await?;
-        let record = |copies| async {
-            let _turn = self.questions.acquire().await;
-            put::record(self.node.clone(), copies).await
-        };
-        Ok(try_join_all(saved.into_iter().map(record)).await.map(drop)?)
+        let pick = |done| matches!(done, Done::Loaded).then_some(());
+        self.crew.run(Errand::Load(tables, objects), &disks, pick).await
     }
 
     /// Tells a table's home which bytes it is to have, and returns the disks that home would have them on.

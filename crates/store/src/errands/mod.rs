@@ -25,7 +25,7 @@ use std::time::Duration;
 use allback_place::{Content, Edition, Object, Pass, PlaceError};
 use allback_protocol::TableId;
 use allback_protocol::limits::{MAX_CLIENTS_REFERENCES, MAX_KEPT_TABLES};
-use allback_protocol::tables::{Copies, Digest};
+use allback_protocol::tables::Digest;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
@@ -99,8 +99,11 @@ struct Span {
 pub(crate) enum Done {
     Written(Object),
     Named(Object),
-    Checked { is_sound: bool },
-    Loaded(Vec<Copies>),
+    Checked {
+        is_sound: bool,
+    },
+    /// The tables' homes have said that they are saved.
+    Loaded,
 }
 
 /// A turn for each errand that may run on one node.

@@ -17,7 +17,7 @@ use super::{Done, Errand, MAX_TABLES, MoveError, Order, Span, copies};
 use crate::blocking::blocking;
 use crate::manifest::CHUNK_BYTES;
 use crate::node::StoreState;
-use crate::put::Placed;
+use crate::placed::Placed;
 use crate::source::Source;
 use crate::wire::{Failure, Refusal};
 use crate::{TableBytes, rent};
@@ -74,10 +74,10 @@ pub(super) async fn run(
             let reader = PieceReader { storage, objects, last: Mutex::new(None) };
             let loads = Vec::from_iter(tables.iter().map(|(id, it)| load(node, &reader, *id, it)));
             let placed: Vec<_> = stream::iter(loads).buffered(TABLES_AT_ONCE).try_collect().await?;
-            // The disks of the first tables may have gone while the last were saved.
-            let checks = Vec::from_iter(placed.iter().map(Placed::checked));
-            let copies = stream::iter(checks).buffered(crate::nested::AT_ONCE).try_collect().await;
-            Ok(Done::Loaded(copies.map_err(|it| it.error)?))
+            let saves = Vec::from_iter(placed.into_iter().map(Placed::confirm));
+            let saves = stream::iter(saves).buffer_unordered(crate::nested::AT_ONCE);
+            saves.map_ok(drop).try_collect::<()>().await.map_err(|it| it.error)?;
+            Ok(Done::Loaded)
         }
     }
 }

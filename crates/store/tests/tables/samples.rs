@@ -38,20 +38,18 @@ async fn a_disk_that_has_failed_a_sample_is_not_trusted_for_having_that_copy_rep
         for _ in 0..12 {
             tables.push(cluster.put(&nodes[0], len).await);
         }
-        let staying = nodes[2].options.dir.as_ref().unwrap();
+        let going = nodes[0].options.dir.as_ref().unwrap();
         let copies = tables.iter().flat_map(|table| cluster.copies(table.id));
-        for copy in copies.filter(|copy| copy.file.starts_with(staying)) {
+        for copy in copies.filter(|copy| !copy.file.starts_with(going)) {
             let file = File::options().write(true).open(&copy.file).unwrap();
             file.write_all_at(&[0; 100], copy.start()).unwrap();
         }
-        let leaving = nodes[..2].iter().map(|node| node.store.disk().unwrap().id).collect();
-        within(60, "the two disks are needless", || {
+        let leaving = [nodes[0].store.disk().unwrap().id].into();
+        within(60, "its disk is needless", || {
             let home = &mut *cluster.home.lock();
             let now = home.now();
-            for node in &nodes[..2] {
-                let notice = ToCatalog::Leaving(1, tables.iter().map(|it| it.id).collect());
-                home.placer.handle_message(node.id, notice, &home.catalog, now);
-            }
+            let notice = ToCatalog::Leaving(1, tables.iter().map(|it| it.id).collect());
+            home.placer.handle_message(nodes[0].id, notice, &home.catalog, now);
             home.placer.reliance(&home.catalog, &leaving, now).is_some_and(|it| it.short == 0)
         })
         .await;
@@ -60,19 +58,19 @@ async fn a_disk_that_has_failed_a_sample_is_not_trusted_for_having_that_copy_rep
 }
 
 #[tokio::test]
-async fn an_operator_hears_that_disks_are_needed_for_one_copy_that_is_damaged_at_its_end() {
+async fn an_operator_hears_that_disks_are_needed_for_one_table_that_is_damaged_at_its_end() {
     for len in [1000, 1 << 20] {
         let cluster = Cluster::new();
         let (mut nodes, mut tables) = (cluster.workers(3).await, Vec::new());
         for _ in 0..3 {
             tables.push(cluster.put(&nodes[0], len).await);
         }
-        let gone = nodes[..2].iter().map(|node| node.store.disk().unwrap().id).collect();
-        nodes.drain(..2).for_each(|node| _ = cluster.kill_and_fence(node));
-        let staying = nodes[0].options.dir.as_ref().unwrap();
-        let copy = cluster.copies(tables[1].id).find(|it| it.file.starts_with(staying)).unwrap();
-        let file = File::options().write(true).open(&copy.file).unwrap();
-        file.write_all_at(&[0; 100], copy.start() + len as u64 - 100).unwrap();
+        let gone = [nodes[0].store.disk().unwrap().id].into();
+        cluster.kill_and_fence(nodes.remove(0));
+        for copy in cluster.copies(tables[1].id) {
+            let file = File::options().write(true).open(&copy.file).unwrap();
+            file.write_all_at(&[0; 100], copy.start() + len as u64 - 100).unwrap();
+        }
         let mut reliance = None;
         within(30, "an answer", || {
             let home = &mut *cluster.home.lock();

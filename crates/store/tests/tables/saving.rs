@@ -205,8 +205,37 @@ async fn a_put_that_is_finished_late_has_its_copies_though_their_disks_have_all_
     }
     // No worker is fenced sooner than this after it has saved a copy.
     tokio::time::sleep(Duration::from_secs(2)).await;
-    putter.store.record(pending.await.unwrap()).await.unwrap();
+    pending.await.unwrap();
     assert_eq!(cluster.sound_copies(&table), 3);
+}
+
+#[tokio::test]
+async fn a_put_replaces_a_copy_whose_disk_has_gone_or_come_back_without_it_before_anything_counts()
+{
+    for keeps_its_name in [false, true] {
+        let cluster = Cluster::new();
+        let (mut nodes, putter) = (cluster.workers(2).await, cluster.client().await);
+        let table = Table::new(cluster.open(), 2 * MB);
+        let pending = putter.store.start_save(table.id, table.bytes.clone().into());
+        within(30, "two copies", || cluster.sound_copies(&table) == 2).await;
+        within(30, "the put waits", || cluster.home.lock().placer.shortage().is_some()).await;
+
+        let options = cluster.kill_and_fence(nodes.remove(0));
+        let dir = options.dir.clone().unwrap();
+        match keeps_its_name {
+            true => fs::remove_file(dir.join("tables").join(table.id.to_string())).unwrap(),
+            false => fs::remove_dir_all(dir).unwrap(),
+        }
+        let _late = cluster.start(cluster.options("late")).await;
+        within(30, "its copy", || cluster.sound_copies(&table) == 2).await;
+        // Without a third disk on its list, home can make no copy itself.
+        let on_record = || cluster.home.lock().catalog.get(table.id).unwrap().digest.is_some();
+        let early = tokio::time::timeout(Duration::from_secs(1), within(30, "", on_record));
+        assert!(early.await.is_err(), "it counts as saved, with two copies");
+        let _back = cluster.start(options).await;
+        pending.await.unwrap();
+        assert_eq!(cluster.sound_copies(&table), 3);
+    }
 }
 
 #[tokio::test]

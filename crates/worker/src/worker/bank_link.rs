@@ -4,7 +4,7 @@ use allback_protocol::activity::Report;
 use allback_protocol::commit::{Reply, Request};
 use allback_protocol::link::{Address, Time};
 use allback_protocol::message::ToBank;
-use allback_protocol::tables::{Copies, ToCatalog, Usage};
+use allback_protocol::tables::{ToCatalog, Usage};
 use allback_protocol::task::{Delivery, Tie};
 use allback_protocol::{AccountId, BankId};
 
@@ -31,14 +31,6 @@ impl BankLink<'_> {
         tables.iter().for_each(|table| self.worker.tasks.tables.unsaved_tables.save(table, now));
         self.ask(ticket, request, tables);
         ticket
-    }
-
-    /// Has the next commit record the copies of a new table whose home is this worker's bank.
-    ///
-    /// Nobody need wait for that: until then, a reference to it leaves the worker only in a commit.
-    pub fn record(&mut self, copies: Copies) {
-        self.worker.tasks.tables.set_recorded(copies.table, false);
-        self.worker.saves.record(copies);
     }
 
     pub(super) fn ask(&mut self, ticket: Ticket, request: Request, tables: Handles) {
@@ -107,9 +99,6 @@ impl BankLink<'_> {
 
     pub(super) fn handle_replies(&mut self, replies: Vec<Reply>) {
         let (flushes, answered) = self.worker.requests.handle_replies(replies);
-        for table in self.worker.saves.handle_receipt() {
-            self.worker.tasks.tables.set_recorded(table, true);
-        }
         let due = flushes.into_iter().filter(|&ticket| !self.worker.waits.keeps_back(ticket));
         self.worker.events.extend(due.map(|ticket| Event::Answered(ticket, Outcome::Ok)));
         for (asked, reply) in answered {

@@ -46,7 +46,6 @@ impl Worker {
             || !changes.is_empty()
             || self.can_drop
             || self.reserved_ids.len() != self.told.reserved_ids
-            || self.saves.has_unrecorded()
             || self.borrower.cleared() != self.told.cleared
             || self.session.is_link_new()
             || has_less
@@ -120,7 +119,6 @@ impl Committer<'_> {
             hindrances: self.worker.backoff.take_hindrances(),
             outgrowths: std::mem::take(&mut self.worker.outgrowths),
             reserved_ids: self.worker.reserved_ids.len(),
-            saved: self.worker.saves.take_for_commit(),
             requests: self.take_requests(),
             ..Commit::default()
         };

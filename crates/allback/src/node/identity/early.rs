@@ -149,7 +149,7 @@ impl Identity {
         self.fetch(false, is_wanted, async || self.save_news(table, is_enough).await)
     }
 
-    /// A table that is written off will be no better later, and is lost like any saved one.
+    /// Home calls a table lost only if it was saved, or if that home is written off with all its tables and escrows.
     async fn save_news(
         &self,
         table: TableId,

@@ -100,7 +100,7 @@ impl Workers {
         ensure!(
             !have_joined_again || since.elapsed() < STANDSTILL,
             "{short} tables still need the data folders on {hosts}: the workers there stay, \
-             without tasks, until others have room"
+             without tasks, until others in two failure domains have room"
         );
         ensure!(
             reliance.stranded == 0 || presence.is_some(),

@@ -14,7 +14,7 @@ use allback_protocol::scope::{Continuation, Piece};
 use allback_protocol::status::{JobStatus, Verdict};
 use allback_protocol::suspension::records::Page;
 use allback_protocol::suspension::{self, Mode, Progress};
-use allback_protocol::tables::{Copies, Digest, DiskId};
+use allback_protocol::tables::{Digest, DiskId};
 use allback_protocol::task::{
     Delivery, Kind, Label, Members, Output, Place, Report, Spawn, TableIds, Tally,
 };
@@ -74,7 +74,8 @@ pub fn scope<const N: usize>(then: &str, members: [Child; N]) -> impl Iterator<I
 
 pub fn saved(table: TableId) -> Command<'static> {
     let digest = Digest { len: 1, checksum: [0; 32], likeness: Default::default() };
-    Command::Catalog(Change::Saved(Copies { table, digest, disks: vec![DiskId(1)] }))
+    let disks = allback_protocol::codec::encode(&vec![DiskId(1)]);
+    Command::Catalog(Change::Saved(table, digest, allback_protocol::codec::decode(&disks).unwrap()))
 }
 
 impl Child {

@@ -1,0 +1,93 @@
+//! Takes word of new copies, and tells a putter whether its table is [saved](Saved).
+
+use allback_protocol::tables::{Answer, Copies, DiskId, FromCatalog};
+use allback_protocol::{TableId, WorkerId};
+
+use super::{Action, Placer};
+use crate::saved::{Lack, Saved};
+use crate::{Catalog, Change, Record};
+
+impl Placer {
+    /// Whether a put of this table has nothing left to do.
+    pub(super) fn is_saved(&self, record: &Record) -> bool {
+        record.digest.is_some() && self.test(&record.disks).is_ok()
+    }
+
+    /// Takes word from a put or a repair. The sender asks again until it has an answer.
+    pub(super) fn note_copies(&mut self, from: WorkerId, mut copies: Copies, record: &Record) {
+        let table = copies.table;
+        if self.abandoned.contains(&table) {
+            let list = &self.disk_list;
+            copies.disks.retain(|&it| list.by_disk(it).is_some_and(|it| !list.is_leaving(it.0)));
+        }
+        let is_news = record.digest.is_some() && !record.covers(&copies);
+        // Once a table is saved, only those who have disks are believed about more.
+        if is_news && self.disk_list.by_worker(from).is_some() {
+            return self.propose_for(from, table, Change::Copied(copies));
+        }
+        if self.is_saved(record) {
+            return self.answer(from, table, Answer::Recorded);
+        }
+        match self.test(&[&record.disks[..], &copies.disks].concat()) {
+            Ok(saved) if record.digest.is_none() => {
+                self.propose_for(from, table, Change::Saved(table, copies.digest, saved));
+            }
+            Ok(saved) => self.check_hearsay(from, table, record, &saved),
+            Err(Lack::Word) => {}
+            Err(Lack::Copies(live)) => {
+                let live = live.into_iter().cloned().collect();
+                self.answer(from, table, Answer::Short(live));
+            }
+        }
+    }
+
+    /// Records a copy that a putter without a disk has reported, now that its worker has read it.
+    pub(super) fn confirm_hearsay(&mut self, from: WorkerId, table: TableId, catalog: &Catalog) {
+        if let Some((_, disk)) = self.disk_list.by_worker(from)
+            && let Some(&Record { digest: Some(digest), ref disks, .. }) = catalog.get(table)
+            && self.savers.contains_key(&table)
+            && !disks.contains(&disk.id)
+        {
+            let copies = Copies { table, digest, disks: vec![disk.id] };
+            self.actions.push_back(Action::Propose(Change::Copied(copies)));
+        }
+    }
+
+    /// Learns that `copies` are on record, unless their table has other bytes or has closed.
+    pub(super) fn note_recorded(&mut self, copies: &Copies, catalog: &Catalog) {
+        let &Copies { table, digest, ref disks } = copies;
+        self.repairs.finish(copies);
+        self.announced.remove(&table);
+        if let Some(record) = catalog.get(table).filter(|record| record.covers(copies)) {
+            for &disk in disks {
+                let Some(&(worker, _)) = self.disk_list.by_disk(disk) else { continue };
+                self.count_copy(table, worker);
+                self.proofs.note_sound(table, worker);
+                self.expected.entry(worker).or_default().push((table, Some(digest)));
+            }
+            if let Some(saver) = self.savers.remove(&table).filter(|_| self.is_saved(record)) {
+                self.answer(saver, table, Answer::Recorded);
+            }
+        }
+        self.answer_readers(table, catalog);
+    }
+
+    /// Has the workers whose copies `saved` counts on read those that are not on record.
+    fn check_hearsay(&mut self, saver: WorkerId, table: TableId, record: &Record, saved: &Saved) {
+        self.savers.insert(table, saver);
+        let unrecorded = saved.disks().iter().filter(|disk| !record.disks.contains(disk));
+        let owners = unrecorded.filter_map(|&disk| self.disk_list.by_disk(disk));
+        for &(worker, _) in owners.take(self.placement.copies) {
+            self.actions.push_back(Action::Send(worker, FromCatalog::Verify(vec![table])));
+        }
+    }
+
+    fn propose_for(&mut self, saver: WorkerId, table: TableId, change: Change) {
+        self.savers.insert(table, saver);
+        self.actions.push_back(Action::Propose(change));
+    }
+
+    fn test(&self, disks: &[DiskId]) -> Result<Saved, Lack<'_>> {
+        Saved::for_put(disks, self.placement, &self.disk_list)
+    }
+}

@@ -1,0 +1,107 @@
+//! The end of a put: its copies are made, and the table's home says whether they will do.
+//!
+//! The first copy may be minutes older than the last, and its disk long gone. So a put never judges its own copies. It
+//! makes further ones until home, which knows the live disks, has called the table saved.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use allback_net::Connection;
+use allback_protocol::TableId;
+use allback_protocol::codec::encode;
+use allback_protocol::tables::{Answer, Copies, Digest, Disk, ToCatalog};
+use bytes::Bytes;
+use futures_util::future::join_all;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::node::StoreState;
+use crate::peers::{Exchange, STALLED_AFTER};
+use crate::precedence::Putter;
+use crate::put::{Order, Put, RETRY, other_bytes};
+use crate::wire::{Failure, Reply, Request, SAVE_SILENCE, Wish, recv_reply};
+use crate::{StoreError, TableBytes, Unplaced};
+
+/// A copy that was seen so lately is not asked about. It is less than a lease, within which no loss is noticed anyway.
+pub(crate) const FRESH_FOR: Duration = Duration::from_secs(2);
+
+/// The copies that a put has made, and all that it needs to make them again.
+pub(crate) struct Placed {
+    order: Order,
+    disks: Vec<Disk>,
+    /// Each of those has had its copy since then.
+    seen: Instant,
+}
+
+impl Placed {
+    pub async fn new(
+        node: Arc<StoreState>,
+        table: TableId,
+        bytes: TableBytes,
+        putter: Option<Putter>,
+    ) -> Result<Placed, Unplaced> {
+        let order = Order::new(node, table, bytes, putter).await?;
+        let seen = Instant::now();
+        Ok(Placed { disks: Put::new(&order, Vec::new()).run().await?, order, seen })
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.order.digest
+    }
+
+    /// Returns once home has said that the table is saved. It may be called again, to replace what has been lost since.
+    pub async fn confirm(mut self) -> Result<Placed, Unplaced> {
+        let mut pause = Duration::ZERO;
+        while let Some(counted) = self.report().await? {
+            sleep(std::mem::replace(&mut pause, RETRY)).await;
+            self.disks = Put::new(&self.order, counted).run().await?;
+        }
+        // The putter's readers need not wait until home tells the disk.
+        let Order { node, table, digest, .. } = &self.order;
+        if let Some(folder) = node.folder.as_ref().filter(|folder| folder.contains(*table)) {
+            folder.confirm(*table, *digest);
+        }
+        Ok(self)
+    }
+
+    /// Tells home of the copies. Gives those that count, if they are too few.
+    async fn report(&mut self) -> Result<Option<Vec<Disk>>, StoreError> {
+        // Home cannot tell that a disk has come back as it was before the put, or that one at a silent bank has gone.
+        if self.seen.elapsed() >= FRESH_FOR {
+            self.seen = Instant::now();
+            let answers = join_all(self.disks.iter().map(|disk| self.has_copy(disk))).await;
+            let mut answers = answers.into_iter();
+            self.disks.retain(|_| answers.next() == Some(true));
+        }
+        let Order { ref node, table, digest, .. } = self.order;
+        let copies = Copies { table, digest, disks: self.disks.iter().map(|it| it.id).collect() };
+        let outcome = |answer| match answer {
+            Answer::Recorded => Some(Ok(None)),
+            Answer::Short(counted) => Some(Ok(Some(counted))),
+            Answer::OtherBytes(of) if of == digest => Some(Err(other_bytes(table))),
+            _ => None,
+        };
+        node.homes.ask(table, ToCatalog::Saved(copies), outcome).await?
+    }
+
+    async fn has_copy(&self, disk: &Disk) -> bool {
+        let Order { ref node, table, .. } = self.order;
+        if node.owns(disk.id) {
+            return node.folder.as_ref().is_some_and(|folder| folder.contains(table));
+        }
+        let request = Request { to: node.name(disk.id), table, wish: Wish::HasCopy };
+        let mut question = HasCopy(encode(&request));
+        matches!(timeout(STALLED_AFTER, node.peers.call(disk, &mut question)).await, Ok(Ok(())))
+    }
+}
+
+struct HasCopy(Bytes);
+
+impl Exchange for HasCopy {
+    async fn run(&mut self, on: &mut Connection) -> Result<(), Failure> {
+        on.send(&self.0).await?;
+        match recv_reply(on.split().0, SAVE_SILENCE).await? {
+            Reply::Saved => Ok(()),
+            _ => Err(Failure::WrongBytes),
+        }
+    }
+}
