@@ -39,6 +39,7 @@ mod shared;
 mod small_disks;
 mod storm;
 mod successors;
+mod swaps;
 mod trace;
 mod weather;
 mod workload;
@@ -59,6 +60,7 @@ pub use storm::{
     turnover, unaudited,
 };
 pub use successors::successors;
+pub use swaps::swaps;
 pub use weather::{Health, weather};
 pub use world::World;
 

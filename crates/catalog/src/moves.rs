@@ -16,7 +16,7 @@ use fastrand::Rng;
 use crate::disk_list::{DiskList, DiskOwner};
 use crate::placement::Placement;
 use crate::repair::{Repairs, WINDOW};
-use crate::{Catalog, Record};
+use crate::{Catalog, Record, Saved};
 
 #[derive(Default)]
 pub(crate) struct Moves {
@@ -94,7 +94,7 @@ impl Moves {
                 let suits =
                     |to: &Disk| !record.disks.contains(&to.id) && it.may_go_to(to, placement, list);
                 let is_free = |disk: &Disk| load.get(&disk.id).is_none_or(|&it| it < WINDOW);
-                if placement.is_enough(list, &it.others) {
+                if it.is_over(None, placement, list) {
                     return false;
                 } else if repairs.has_order(table) || !is_free(it.source()) {
                     return true;
@@ -148,8 +148,12 @@ impl<'a> Move<'a> {
         let is_larger = || list.disks_in(&to.domain) > list.disks_in(&self.from.domain);
         to.domain != self.from.domain
             && (!list.is_cramped(&to.domain) || self.twin().is_some() && is_larger())
-            && list.stays(to.id)
-            && list.is_sound(to.id)
-            && placement.is_enough(list, &[&self.others[..], &[to]].concat())
+            && self.is_over(Some(to), placement, list)
+    }
+
+    /// Whether the old copy is surplus, beside the others and a `new` one.
+    fn is_over(&self, new: Option<&Disk>, placement: Placement, list: &DiskList) -> bool {
+        let disks = Vec::from_iter(self.others.iter().copied().chain(new).map(|disk| disk.id));
+        Saved::to_spare(&disks, placement, list).is_some()
     }
 }

@@ -90,14 +90,6 @@ impl Placement {
         }
     }
 
-    /// Whether a table on these `disks` can do without any other copy.
-    pub fn is_enough(self, list: &DiskList, disks: &[&Disk]) -> bool {
-        let need = self.need(list, disks);
-        self.is_informed
-            && need.count(disks.iter().copied()) >= need.copies
-            && !self.lacks_a_machine(list, disks)
-    }
-
     /// Whether a table is as safe on these `disks` as all those that stay could make it.
     pub fn is_served_by(self, list: &DiskList, disks: &[&Disk]) -> bool {
         let (need, staying) = (self.need(list, &[]), list.staying());

@@ -8,7 +8,7 @@ use allback_protocol::tables::{DiskId, FromCatalog};
 use allback_protocol::{TableId, WorkerId};
 
 use super::{Action, Placer};
-use crate::{Catalog, Change, Record, Shedding};
+use crate::{Catalog, Change, Record, Saved, Shedding};
 
 impl Placer {
     /// Takes the offer of a disk from which room is demanded. What is not surplus may [move](crate::moves).
@@ -82,9 +82,7 @@ impl Placer {
 
     /// The disks beside `disk` that a table can rely on, if they are all that it needs.
     pub(super) fn keepers(&self, record: &Record, disk: DiskId) -> Option<Vec<DiskId>> {
-        let mut others = self.disk_list.reliable_among(&record.disks);
-        others.retain(|other| other.id != disk);
-        let is_enough = self.placement.is_enough(&self.disk_list, &others);
-        is_enough.then(|| others.iter().map(|other| other.id).collect())
+        let others = Vec::from_iter(record.disks.iter().copied().filter(|&other| other != disk));
+        Saved::to_spare(&others, self.placement, &self.disk_list).map(|it| it.disks().to_vec())
     }
 }
