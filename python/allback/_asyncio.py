@@ -20,7 +20,7 @@ from ._native import Pending
 
 T = TypeVar("T")
 
-# So many threads of a loop may gather programs, or take over the tables of results.
+# So many threads of a loop may put programs, or take over the tables of results.
 THREADS = 4
 # A wait looks whether only parked tasks are left: soon at first, and then more seldom.
 FIRST_LOOK, LAST_LOOK = 1.0, 16.0
@@ -80,15 +80,18 @@ async def outcome(call: Pending[T]) -> T:
         del calls.waiting[number]
 
 
-async def on_a_thread(work: Callable[[], T]) -> T:
-    """Not on an executor's, for which the program would wait as it exits, even if the cluster is away."""
+async def on_a_thread(work: Callable[..., T], *first: Callable[[], object]) -> T:
+    """Not on an executor's, for which the program would wait as it exits, even if the cluster is away.
+
+    What comes `first` is called on this thread, once another is free, and gives the work its arguments.
+    """
     loop, turns = asyncio.get_running_loop(), _Calls.here().turns()
     future = Future[T]()
 
     def settle() -> None:
         if future.set_running_or_notify_cancel():
             try:
-                future.set_result(work())
+                future.set_result(work(*arguments))
             except BaseException as error:  # noqa: BLE001
                 future.set_exception(error)
         # The thread keeps its turn though its caller is cancelled. The loop may have been closed.
@@ -97,8 +100,9 @@ async def on_a_thread(work: Callable[[], T]) -> T:
 
     await turns.acquire()
     try:
+        arguments = [it() for it in first]
         threading.Thread(target=settle, daemon=True).start()
-    except RuntimeError:
+    except BaseException:
         turns.release()
         raise
     return await asyncio.wrap_future(future)

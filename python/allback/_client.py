@@ -4,8 +4,8 @@ from __future__ import annotations
 
 import atexit
 import copy
-import inspect
 import json
+import operator
 import os
 import signal
 import threading
@@ -22,7 +22,7 @@ from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self, TypeVar, Unpac
 
 from . import _job_options, _modules, _native, _pickling, _program, _shipping, _unshipped
 from ._foreign import ANY_SHAPE, Foreign
-from ._job_options import Deadline, JobOptions, JobUpdate
+from ._job_options import Deadline, JobOptions, JobUpdate, take_on_failure
 from ._native import TableRef
 from ._tables import Tables
 from ._task import Call, GoalKey, P, Task, checked, goal_key
@@ -45,6 +45,9 @@ OnFailure = Literal["fail", "park"]
 
 # The latest submission of each `run` that has not returned, by its process, client and thread.
 _runs: dict[tuple[int, Client, int], _Run] = {}
+# To read variables calls into packages such as z3, which two threads at once would crash.
+_gathering = threading.RLock()
+os.register_at_fork(after_in_child=lambda: globals().update(_gathering=threading.RLock()))
 
 ENDING = signal.SIGTERM, signal.SIGHUP
 # How often a wait looks whether its job has a task that no worker can run.
@@ -61,7 +64,7 @@ class Client(Tables):
     """
 
     _ship: bool | StrPath = True
-    _data: Sequence[StrPath] = ()
+    _data: Sequence[str] = ()
     _options = JobOptions()
     # If this is a copy with other options: the client that has made the connection.
     _original: Client | None = None
@@ -210,7 +213,7 @@ class Client(Tables):
         The same goes for the keywords of `with_job_options`. A repeat changes no setting: `Job.update` does.
         """
         client = self._taking_options(task, args, kwargs)
-        submit = partial(client._submit, name, parks=_take_on_failure(task, kwargs))
+        submit = partial(client._submit, name, parks=take_on_failure(task, kwargs))
         return self._start(submit, task, args, kwargs)
 
     @overload
@@ -234,17 +237,17 @@ class Client(Tables):
         self, name: str, task: Task[...], /, *args: Any, deadline: Deadline, **kwargs: Any
     ) -> Job: ...
     async def submit_async(self, name: str, task: Task[...], /, *args: Any, **kwargs: Any) -> Job:
-        """`submit` for asyncio. Another thread reads the arguments and your variables meanwhile.
+        """`submit` for asyncio. The loop waits while it reads your variables, but never for the cluster.
 
         If it is cancelled, the job may have started all the same. A repeat then gives that job.
         """
         from . import _asyncio
 
-        parks, number = _take_on_failure(task, kwargs), int.from_bytes(os.urandom(8))
+        parks, number = take_on_failure(task, kwargs), int.from_bytes(os.urandom(8))
         native = self._taking_options(task, args, kwargs)._native
-        gather = partial(self._call, task, args, kwargs, may_repeat=True)
+        gather = partial(self._gather, task, args, kwargs, may_repeat=True)
         while True:
-            first = await _asyncio.on_a_thread(gather)
+            first = await _asyncio.on_a_thread(operator.call, gather)
             prepare = partial(_native.Pending.submit, native, name, first, parks, number)
             try:
                 return Job(self, await _asyncio.outcome(await _asyncio.on_a_thread(prepare)), name)
@@ -261,7 +264,7 @@ class Client(Tables):
         """Like `submit`, but each shared goal that finishes is kept until the job is deleted."""
         client = self._taking_options(task, args, kwargs)
         submit = partial(
-            client._submit, name, keeps_lemmas=True, parks=_take_on_failure(task, kwargs)
+            client._submit, name, keeps_lemmas=True, parks=take_on_failure(task, kwargs)
         )
         return self._start(submit, task, args, kwargs)
 
@@ -276,7 +279,7 @@ class Client(Tables):
     ) -> Job:
         """Like `submit`, for a task that is written in Rust or run by a prover."""
         native = self.with_job_options(**options)._native
-        job = native.submit_json(name, task, json.dumps(arguments), _parks(on_failure))
+        job = native.submit_json(name, task, json.dumps(arguments), _job_options.parks(on_failure))
         return Job(self, job, name)
 
     def job(self, name: str) -> Job:
@@ -365,7 +368,7 @@ class Client(Tables):
         # By this the bank knows a later try, and starts no second job.
         number = int.from_bytes(os.urandom(8))
         while True:
-            first = self._call(task, args, kwargs, may_repeat=may_repeat)
+            first = self._gather(task, args, kwargs, may_repeat=may_repeat)()
             try:
                 return submit(first, number)
             except Fenced:
@@ -385,7 +388,10 @@ class Client(Tables):
         manner = keeps_lemmas, parks, is_run
         return Job(self, self._native.submit(name, first, manner, number), name)
 
-    def _call(
+    def _call(self, task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any]) -> Call:
+        return self._gather(task, args, kwargs)()
+
+    def _gather(
         self,
         task: Task[...],
         args: tuple[Any, ...],
@@ -393,11 +399,23 @@ class Client(Tables):
         *,
         may_repeat: bool = False,
         is_for_a_running_job: bool = False,
-    ) -> Call:
-        if isinstance(task, _program.FirstTask):
-            return self._call_in_program(task, args, kwargs)
+    ) -> Callable[[], Call]:
+        """Reads this process, which only the caller's thread sees as it is. Any may do the rest, which needs the cluster."""
         if isinstance(task, Foreign):
-            return task._encode(args, kwargs, b"")
+            return partial(task._encode, args, kwargs, b"")
+
+        def ship(program: _native.Program, digest: bytes, kind: tuple[str, str]) -> Call:
+            type, with_program = self._native.ship(program, digest, kind, list(tables))
+            return type, arguments, with_program, task._options
+
+        if isinstance(task, _program.FirstTask):
+            if self._ship is not True:
+                raise AllbackError(
+                    "a `Program` travels with its folder: leave out the client's `ship`"
+                )
+            arguments, tables = task.program._dumps((args, kwargs), self._native.likeness)
+            arguments, read = OTHER_HASHES + arguments, task.program._gather
+            return lambda: ship(*read(self._data), (task.name, _program.ANY_SHAPE))
         task, named = checked(task)._newest(), list[object]()
         _program.refuse_setup(task)
 
@@ -413,31 +431,25 @@ class Client(Tables):
         if self._ship and task._is_defined:
             folder = None if self._ship is True else self._ship
             given = _shipping.Arguments.of((args, kwargs), named, len(arguments))
-            program = _shipping.gather(
-                task, None if is_for_a_running_job else given, folder, self._data, may_repeat
-            )
-            type, tables = self._native.ship(*program, task._shipped_type(), list(tables))
-            return type, arguments, tables, task._options
+            with _gathering:
+                program = _shipping.gather(
+                    task, None if is_for_a_running_job else given, folder, self._data, may_repeat
+                )
+            return partial(ship, *program, task._shipped_type())
         type = task._type_now()
         if task._is_defined:
-            arguments += _unshipped.prove(task, named)
+            with _gathering:
+                arguments += _unshipped.prove(task, named)
+
+        def check() -> Call:
             other, own = ((it, b"", (), task._options) for it in [(task.name, ANY_SHAPE), type])
-            if not task.version and self._native.can_run_only(other, own):
+            if task._is_defined and not task.version and self._native.can_run_only(other, own):
                 raise AllbackError(
                     f"each worker has other code for {task.name}. {_unshipped.RESTART}"
                 )
-        return type, arguments, tables, task._options
+            return type, arguments, tables, task._options
 
-    def _call_in_program(
-        self, task: _program.FirstTask, args: tuple[Any, ...], kwargs: dict[str, Any]
-    ) -> Call:
-        if self._ship is not True:
-            raise AllbackError("a `Program` travels with its folder: leave out the client's `ship`")
-        arguments, tables = task.program._dumps((args, kwargs), self._native.likeness)
-        program = task.program._gather(self._data)
-        digest, kind = bytes.fromhex(program.digest(False)), (task.name, _program.ANY_SHAPE)
-        type, tables = self._native.ship(program, digest, kind, list(tables))
-        return type, OTHER_HASHES + arguments, tables, task._options
+        return check
 
     def _with_program(self, first: Task[...] | None, use: Callable[[TableRef | None], T]) -> T:
         """Ships the program of a `first` task anew, if there is one, and has its table used."""
@@ -449,7 +461,7 @@ class Client(Tables):
             raise AllbackError("only a client that ships its tasks can replace a job's program")
         while True:
             # A fence voids the program's table, which can be put anew.
-            table = self._call(first, (), {}, is_for_a_running_job=True)[2][-1]
+            table = self._gather(first, (), {}, is_for_a_running_job=True)()[2][-1]
             with suppress(Fenced):
                 return use(table)
 
@@ -469,22 +481,6 @@ class Client(Tables):
 def _can_be_put_anew(first: Call, args: tuple[Any, ...], kwargs: dict[str, Any]) -> bool:
     """A fence has voided a first task's tables. A program can be put anew, but the caller's cannot."""
     return bool(first[2]) and not _pickling.dumps((args, kwargs))[1]
-
-
-def _take_on_failure(task: Task[...], kwargs: dict[str, Any]) -> bool:
-    """Takes that option out of a first task's arguments, and says whether the job parks."""
-    if (
-        "on_failure" not in kwargs
-        or "on_failure" in inspect.signature(checked(task).function).parameters
-    ):
-        return False
-    return _parks(kwargs.pop("on_failure"))
-
-
-def _parks(on_failure: object) -> bool:
-    if on_failure not in ("fail", "park"):
-        raise ValueError(f'on_failure must be "fail" or "park", not {on_failure!r}')
-    return on_failure == "park"
 
 
 class Job:

@@ -1,6 +1,7 @@
 """What a program's own use of cloudpickle makes of the script's functions and classes."""
 
 import functools
+import os
 import sys
 from collections.abc import Callable, Sequence
 from types import ModuleType
@@ -89,8 +90,7 @@ def _fill(place: tuple[str, str], fill: Callable[..., Any], cls: type, state: ob
 
 
 def _own(script: str, path: str) -> Any:
-    """That class, if this process is the script's client or one of its job's."""
+    """That class, if this process is a client or one of its job's, and no child of a task."""
     is_main = sys.modules.get(script) is sys.modules["__main__"]
-    if not (is_main or (_modules.script() and _modules.name_main() == script)):
-        return None
-    return _find(script, path)
+    is_main = is_main or bool(_modules.script() and _modules.name_main() == script)
+    return _find(script, path) if is_main or "ALLBACK_SHIPPED" not in os.environ else None

@@ -33,8 +33,8 @@ from ._sending import State
 from ._task import AT_START, TASKS
 from .errors import AllbackError
 
-# The folder with the read-only copy, and the files that a client or `submit --program` has added to it.
-COPY, LAUNCH, PLAN, ORIGIN = "files", ".allback-launch", ".allback-plan", ".allback-origin"
+# The folder with the read-only copy, and the files that a client has added to it.
+COPY, LAUNCH, PLAN = "files", ".allback-launch", ".allback-plan"
 # With this file, workers give the paths in a job's tags and statements the client's spelling.
 CLIENTS_KEYS = ".allback-keys"
 # The worker passes on what `LAUNCH` has in this. After a retry, a second line has that of the job's first program.
@@ -111,7 +111,7 @@ def restart(words: list[str]) -> NoReturn:
 
 
 def load(folder: str, *modules: str) -> list[tuple[str, str]]:
-    """Gives the types of the job's tasks. Only `submit --program` names `modules`."""
+    """Gives the types of the job's tasks. Only a program that is named by its file has `modules`."""
     global failure, may_be_escaped
     _modules.is_shipped = True
     _poison.part_from_parent()
@@ -195,9 +195,8 @@ def _load_clients(copy: str, launch: Launch, secret: bytes) -> None:
         plan.environment or {}, {*plan.other_commands}, environment, plan.may_read_environment
     )
     spelling.apply_to_arguments(plan.size)
-    _copy.follow_links_in_commands()
     _earlier.guard_unlisted_folders(copy)
-    _cloudpickling.send_by_value(plan.imports.script)
+    _prepare_for_children(plan.imports.script)
     _cloudpickling.track(plan.tracked_classes)
 
 
@@ -213,22 +212,32 @@ def import_in(
 
 def _load_program(copy: str, modules: list[str]) -> None:
     _earlier.refuse_state(copy)
-    origin = copy
-    with suppress(FileNotFoundError):
-        origin = os.fsdecode(Path(copy, ORIGIN).read_bytes())
-        _reading.is_trusting = not origin.endswith("/")
-    _enter(copy, "", [""])
-    sys.path.insert(0, copy)
+    folder, origin = _paths.folder_of(copy) or "", "/"
+    _enter(copy, folder, [folder])
+    if folder:
+        _paths.make_equal()
+        _modules.name_of_file = {} if modules else None
+    else:
+        origin = copy
+        with suppress(FileNotFoundError):
+            origin = os.fsdecode(Path(copy, _paths.ORIGIN).read_bytes())
+            _reading.is_trusting = not origin.endswith("/")
+    sys.path.insert(0, os.getcwd())
     if not modules:
         sources = (Path(it) for it in _copy.files_in(".") if it.endswith(".py"))
         files = (it for it in sources if DEFINES_A_TASK.search(it.read_bytes()))
         modules = sorted(
             ".".join(it.with_suffix("").parts).removesuffix(".__init__") for it in files
         )
-    _modules.load(modules, _modules.Finder(copy, origin))
+    _prepare_for_children(_modules.load(modules, _modules.Finder(copy, origin)))
     _program.set_up(copy)
     if not TASKS:
         sys.exit("error: the program defines no task")
+
+
+def _prepare_for_children(script: str) -> None:
+    _copy.follow_links_in_commands()
+    _cloudpickling.send_by_value(script)
 
 
 def _enter(copy: str, folder: str, path: list[str]) -> None:

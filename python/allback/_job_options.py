@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import inspect
 from collections.abc import Sequence
 from datetime import datetime, timedelta
 from typing import Any, TypedDict, cast
@@ -68,20 +67,30 @@ def backups(
     return to, time("every", every), patience
 
 
+def parks(on_failure: object) -> bool:
+    if on_failure not in ("fail", "park"):
+        raise ValueError(f'on_failure must be "fail" or "park", not {on_failure!r}')
+    return on_failure == "park"
+
+
+def take_on_failure(task: Task[...], kwargs: dict[str, Any]) -> bool:
+    """Takes that out of a first task's arguments, unless the task names it. Says whether the job parks."""
+    is_given = "on_failure" in kwargs and "on_failure" not in (checked(task)._keywords() or ())
+    return is_given and parks(kwargs.pop("on_failure"))
+
+
 def take(task: Task[...], args: Sequence[Any], kwargs: dict[str, Any]) -> JobOptions:
     """Takes the settings out of a first task's arguments, but for those that the task itself accepts."""
-    names = kwargs.keys() & JobOptions.__optional_keys__
-    if not names:
+    if not (names := kwargs.keys() & JobOptions.__optional_keys__):
         return {}
     if not isinstance(task, Foreign):
-        parameters = inspect.signature(checked(task).function).parameters
-        if any(it.kind is it.VAR_KEYWORD for it in parameters.values()):
-            return {}
-        names -= parameters.keys()
-    elif task.version == ANY_SHAPE and not args:
-        # Its fields are unknown here, and a wrong guess would silently drop a setting or an argument.
+        own = checked(task)._keywords()
+    else:
+        own = None if task.version == ANY_SHAPE and not args else set()
+    if own is None:
+        # A wrong guess would silently drop a setting or an argument.
         raise TypeError(
-            f"{min(names)!r} may be a setting of the job or a field of {task.name}: "
-            "give the fields as one dict"
+            f"{min(names)!r} may be a setting of the job or a field of {task.name}: use "
+            "`with_job_options`, pass it by position, or give the fields as one dict"
         )
-    return cast("JobOptions", {name: kwargs.pop(name) for name in names})
+    return cast("JobOptions", {it: kwargs.pop(it) for it in names - own if "**" not in own})

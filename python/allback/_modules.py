@@ -33,6 +33,8 @@ is_shipped = False
 main_of_job = ""
 # The user's files as `Finder` first had them. A later edit does not get into this process.
 texts: dict[str, bytes] = {}
+# In a `Program`: the name under which each of the user's files has run.
+name_of_file: dict[str, str] | None = None
 # The module that was last seen to run as a script, and its file.
 _script: tuple[ModuleType, str] | None = None
 # The name of a script in a child that `multiprocessing` has started anew. It travels as a notebook does.
@@ -183,6 +185,12 @@ class _Loader(SourceFileLoader):
     main = ""
 
     def exec_module(self, module: ModuleType) -> None:
+        known = {} if name_of_file is None else name_of_file
+        if (first := known.setdefault(self.path, self.name)) != self.name:
+            _poison.fail(
+                f"the job has imported {first}, so {self.name} would have its classes a second "
+                f"time: call it {first} everywhere, with the program's folder on your `sys.path`"
+            )
         if self.name == _Loader.main:
             sys.modules["__main__"] = module
         if self.name == main_of_job:
@@ -334,8 +342,8 @@ def users_caller(frame: FrameType) -> FrameType | None:
     return None
 
 
-def load(modules: list[str], finder: Finder) -> None:
-    """Imports modules that are given by name or path. The first stands for a client's `__main__`."""
+def load(modules: list[str], finder: Finder) -> str:
+    """Imports modules that are given by name or path. Gives the first, which stands for a client's `__main__`."""
     names = []
     for module in modules:
         if os.sep in module or module.endswith(".py"):
@@ -346,7 +354,8 @@ def load(modules: list[str], finder: Finder) -> None:
                 sys.path.insert(0, os.path.dirname(file))
         names.append(module)
     finder.install()
-    _import(names, names[0] if names else "")
+    _import(names, main := names[0] if names else "")
+    return main
 
 
 def _import(names: list[str], main: str) -> None:

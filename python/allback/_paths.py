@@ -22,6 +22,9 @@ MARK = b"allback-program-"
 # Commit 6b514bc1 and earlier ones had names of six signs.
 IN_A_COPY = re.compile(r"(?:(?! /).)*?/allback-program-(?:[0-9a-f]{24}|\w{6})/files(/.*|)")
 
+# The files that name the folder of a `--program`. With the second, an earlier release has put that at the copy's top.
+FOLDER, ORIGIN = ".allback-folder", ".allback-origin"
+
 # In a job's process: its copy, the paths in the first task's arguments that are spelt otherwise here, and the size
 # of those arguments.
 _own = ""
@@ -41,6 +44,13 @@ def enter(copy: str) -> None:
     _own = copy
 
 
+def folder_of(copy: str) -> str | None:
+    """Where in it a program runs that was named by its file or folder."""
+    with suppress(OSError):
+        return os.fsdecode(Path(copy, FOLDER).read_bytes())
+    return "" if os.path.lexists(f"{copy}/{ORIGIN}") else None
+
+
 def adopt(text: str) -> str:
     """This process's path to the same file, if the text leads into another copy, which may be gone."""
     found = absolute(text) and not _copy.is_inside(text) and IN_A_COPY.fullmatch(text)
@@ -53,8 +63,11 @@ def adopt(text: str) -> str:
     # A task may have submitted this job, and its copy is then the client's folder.
     if _has_travelled(text):
         return text
-    # A project may have been moved before a retry, and then only the earlier copy has its files.
-    is_gone = not os.path.exists(text.removesuffix(path))
+    # A project may have been moved before a retry. Unless its folder is known, only the earlier copy has its files.
+    is_gone = not os.path.exists(other := text.removesuffix(path))
+    old, new = folder_of(other), folder_of(_own)
+    if new and old is not None and f"{path}/".startswith(f"{old}/"):
+        folder = os.path.dirname(path := new + path.removeprefix(old))
     is_listed = not path or _is_listed(path) or _is_listed(folder)
     return _own + path if _has_travelled(path) or (is_gone and is_listed) else text
 

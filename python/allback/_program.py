@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import ast
 import os
 import sys
 from collections.abc import Callable, Sequence
@@ -17,7 +18,7 @@ if TYPE_CHECKING:
 
 F = TypeVar("F", bound=Callable[..., object])
 
-# The file of a program that has the arguments of its set-up, if there are any.
+# The file of a program that has the arguments of its set-up. It is empty if there are none.
 ARGUMENTS = ".allback-arguments"
 # The shape of a first task whose signature its client does not know. See `crates/prover/src/mending.rs`.
 ANY_SHAPE = "*"
@@ -51,17 +52,10 @@ class Program:
     def __repr__(self) -> str:
         return f"<program {self._file}>"
 
-    def _gather(self, data: Sequence[StrPath]) -> _native.Program:
-        """Its digest is its identity: equal files and arguments give the same in every client."""
-        names = [os.path.relpath(it, os.path.dirname(self._file)) for it in data]
-        for outside in (it for it in names if Path(it).parts[:1] == ("..",)):
-            raise AllbackError(
-                f"`data` names {outside}, which is not in the folder of {self._file}"
-            )
-        program = _native.Program.at(self._file, [it if it != "." else "" for it in names])
-        if self._arguments:
-            program.add_file(ARGUMENTS, self._arguments)
-        return program
+    def _gather(self, data: Sequence[str]) -> tuple[_native.Program, bytes]:
+        """With its digest, which equal folders, files and arguments give in every client."""
+        program = _native.Program.at(self._file, data, self._arguments)
+        return program, bytes.fromhex(program.digest(False))
 
     def _dumps(
         self, value: object, likeness: _pickling.Likeness = lambda _: None
@@ -92,6 +86,15 @@ class FirstTask(Task[...]):
 
     __reduce__ = _type_now = _refuse
 
+    def _keywords(self) -> set[str] | None:
+        for node in reversed(ast.parse(Path(self.program._file).read_bytes()).body):
+            if isinstance(node, ast.FunctionDef) and node.name == self.name:
+                if [*map(ast.unparse, node.decorator_list)] in (["task"], ["allback.task"]):
+                    names = {it.arg for it in node.args.args + node.args.kwonlyargs}
+                    return names | {"**"} if node.args.kwarg else names
+                break
+        return None
+
 
 def setup(function: F, /) -> F:
     """Has each of a `Program`'s processes call this function before any task, with the program's arguments.
@@ -109,12 +112,12 @@ def set_up(folder: str | None) -> None:
     """In a worker's process, after its imports. A shipped program has its files in that `folder`."""
     global _is_set_up
     _is_set_up = True
-    is_given = folder is not None and (file := Path(folder, ARGUMENTS)).exists()
+    given = folder and (file := Path(folder, ARGUMENTS)).exists() and file.read_bytes()
     if len(SETUPS) > 1:
         sys.exit(f"error: a program has one `@allback.setup`, but {' and '.join(SETUPS)} have one")
-    if is_given and not SETUPS:
+    if given and not SETUPS:
         sys.exit("error: the program has been given arguments, but has no `@allback.setup`")
-    args, kwargs = _reading.loads(file.read_bytes()) if is_given else ((), {})
+    args, kwargs = _reading.loads(given) if given else ((), {})
     for function in SETUPS.values():
         # With `async` or `yield`, the call has run none of it.
         if function(*args, **kwargs) is not None:

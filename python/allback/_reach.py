@@ -193,6 +193,8 @@ def _stack(
     ]
     callers = zip([False, *own], own, frames, strict=False)
     is_driven = any(not by and it and at.f_code.co_name != "<module>" for by, it, at in callers)
+    # On a thread that has none of the user's code, nothing shows what the others have called.
+    is_driven |= not any(own)
     ends, nodes = dict[tuple[str, tuple[str, ...]], int](), list[Any]()
     script = _modules.script()
     for frame in frames:

@@ -38,6 +38,8 @@ ARGUMENTS_CHARACTERS = 300
 # The worker has a pickle begin so if the job's earlier program, which may have had other hashes, has made it.
 OTHER_HASHES = b"\x80\x02\x80"
 
+# The folder in which each task starts.
+_folder = -1
 _brief = reprlib.Repr()
 _brief.maxstring = _brief.maxother = 100
 
@@ -57,6 +59,8 @@ def connect() -> None:
 
 def serve(types: list[tuple[str, str]]) -> None:
     """Runs the tasks of these names and shapes, until the worker ends this process."""
+    global _folder
+    _folder = os.open(".", os.O_PATH)
     gc.freeze()
     _native.serve(types, run)
 
@@ -74,6 +78,7 @@ def run(
     is_pickle = arguments[:1] == b"\x80"
     process = _context.process
     try:
+        posix.fchdir(_folder)
         if _job.failure or _poison.note[0]:
             _job.check()
         try:

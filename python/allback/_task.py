@@ -171,6 +171,11 @@ class Task(Generic[P]):
             )
         )
 
+    def _keywords(self) -> set[str] | None:
+        """The names of its parameters, with `**` if it takes any keyword. There are none if they are unknown here."""
+        parameters = inspect.signature(self.function).parameters.values()
+        return {"**" if it.kind is it.VAR_KEYWORD else it.name for it in parameters}
+
     def _with(self, options: Options) -> Task[P]:
         other = copy.copy(self)
         other._options = options

@@ -25,9 +25,11 @@ impl Program {
     }
 
     #[staticmethod]
-    fn at(py: Python, path: PathBuf, data: Vec<PathBuf>) -> PyResult<Self> {
+    fn at(py: Python, path: PathBuf, data: Vec<PathBuf>, arguments: &[u8]) -> PyResult<Self> {
         let program = exit::detach(py, || allback_prover::Program::at_with(&path, &data));
-        Ok(Program(Arc::new(program.map_err(refuse)?.into())))
+        let mut program = program.map_err(refuse)?;
+        program.set_arguments(arguments);
+        Ok(Program(Arc::new(program.into())))
     }
 
     fn add_file(&self, name: PathBuf, bytes: &[u8]) {

@@ -11,6 +11,7 @@ from serving import double, held, many, partly_wrong
 from support import pids, within
 
 import allback
+from allback import _shipping
 
 
 @pytest.fixture(scope="module")
@@ -172,3 +173,25 @@ def test_threads_that_wait_through_an_outage_do_not_spin(tmp_path, monkeypatch):
         gate.touch()
         assert spent < 2
         within(60, lambda: verdicts == ["done"] * len(jobs))
+
+
+def test_jobs_are_gathered_one_at_a_time_and_on_their_callers_threads(cluster, monkeypatch):
+    usual, inside, seen = _shipping.gather, [], []
+    # Each thread's gathering waits a while for the other's, which must never come.
+    meeting = threading.Barrier(2, timeout=1)
+
+    def gather(*args):
+        inside.append(threading.get_ident())
+        with suppress(threading.BrokenBarrierError):
+            meeting.wait()
+        seen.append([*inside])
+        inside.pop()
+        return usual(*args)
+
+    monkeypatch.setattr(_shipping, "gather", gather)
+    with another_client(cluster, ship=True) as client:
+        other = threading.Thread(target=client.submit, args=["by a thread", double, 1])
+        other.start()
+        asyncio.run(client.submit_async("by a loop", double, 2))
+        other.join()
+    assert sorted(seen) == sorted([[other.ident], [threading.get_ident()]])

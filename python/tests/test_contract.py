@@ -1,4 +1,7 @@
-"""Each rule of `docs/programs.md`: a task finds what its client would, or fails and names the cause."""
+"""Each rule of `docs/programs.md`: a task finds what its client would, or fails and names the cause.
+
+A case goes through every one of the `forms`, or says why it cannot.
+"""
 
 # ruff: noqa: F811
 
@@ -8,7 +11,8 @@ import sys
 import textwrap
 
 import pytest
-from test_notebook_values import END, expect
+from forms import BY_NAME, COMMANDS, FORMS, MENDING, Forms, expect_answer, expect_error
+from test_notebook_values import expect
 from test_right_code import bare, client, output, put, task  # noqa: F401
 from test_same_when_shipped import join_env
 from test_scripts import run
@@ -245,26 +249,39 @@ CASES = {
         "`rules.T` cannot be copied",
     ),
 }
-SCRIPT = """import allback, rules
-def answer(): return {1}
-@allback.task
-def solve(cx): return answer()
-if __name__ == "__main__":
-    {0}
-    try: print(allback.Client().run(solve).results == [answer()])
-    except allback.AllbackError as error: print(error)
-"""
+NO_VARIABLES = {"a program that is named has no variable of its client's to lose": BY_NAME}
+OWN_HASHES = {
+    "only a job that its client has begun with variables has that one's hashes": [
+        *BY_NAME,
+        *MENDING,
+    ]
+}
+OWN_ENVIRONMENT = {"a program that is named has the worker's environment and packages": BY_NAME}
+NO_DATA = {"the command has no `data`": COMMANDS}
+WITHOUT = {
+    "a listed set": OWN_HASHES,
+    "hashes": OWN_HASHES,
+    "kept hashes in a cycle": {"a running job keeps its hashes, and refuses these": ["retry"]},
+    "a choice by the environment": OWN_ENVIRONMENT,
+}
 
 
-@pytest.mark.parametrize("is_script", [False, True], ids=["notebook", "script"])
+@pytest.fixture(scope="module")
+def forms(tmp_path_factory):
+    # A job that fails mostly waits between its tries, so each form has a slot.
+    with allback.LocalCluster(1, slots=len(FORMS)) as cluster:
+        yield Forms(cluster, tmp_path_factory.mktemp("forms"))
+
+
 @pytest.mark.parametrize("case", CASES)
-def test_a_variable_has_its_value_or_is_named(bare, case, is_script):
+def test_a_variable_has_its_value_or_is_named(forms, case):
     rules, change, answer, *error = CASES[case]
-    put({"rules.py": rules, "data.txt": "data", "main.py": SCRIPT.format(change, f"[{answer}]")})
-    env = join_env(bare) | {"PYTHONHASHSEED": "random"}
-    notebook = f"import rules\n{change}\ndef answer(): return [{answer}]{END}"
-    said = output("main.py", env=env) if is_script else client(bare, notebook, env=env)
-    expect(said, *error or ["True"])
+    put({"rules.py": rules, "data.txt": "data"})
+    without, env = NO_VARIABLES if error else WITHOUT.get(case, {}), {"PYTHONHASHSEED": "random"}
+    said = forms.ask(
+        f"[{answer}]", change, top="import rules", without=without, is_compared=not error, env=env
+    )
+    expect_error(said, *error) if error else expect_answer(said, "True")
 
 
 def test_a_change_to_a_hand_made_module_is_refused_without_shipping():
@@ -320,13 +337,19 @@ def ask(cluster, answer, start="", **options):
     return client(cluster, code, **options)
 
 
+def ask_all(forms, answer, change="", **options):
+    return forms.ask(
+        answer, change, top=f"import glob, os, pathlib, subprocess, sys{CAUGHT}", **options
+    )
+
+
 @pytest.mark.parametrize(
     "command", ["echo N = 2 >rules.py", "sed -i s/1/2/ rules.py", "rm rules.py", "touch new.py"]
 )
-def test_a_task_fails_whose_child_changes_its_files(bare, command):
+def test_a_task_fails_whose_child_changes_its_files(forms, command):
     put({"rules.py": "N = 1"})
-    said = ask(bare, f"os.system({command!r})")
-    assert "was written or deleted while the task ran, but a job's files are read-only" in said
+    said = ask_all(forms, f"os.system({command!r})")
+    expect_error(said, "was written or deleted while the task ran, but a job's files are read-only")
 
 
 @pytest.mark.parametrize(
@@ -340,15 +363,15 @@ def test_a_task_fails_whose_child_changes_its_files(bare, command):
         "shutil.copymode('base/a', os.open(shutil.copyfile('base/a', to + '/a'), 0))",
     ],
 )
-def test_what_a_task_makes_of_its_files_can_be_written(bare, copy, tmp_path_factory):
+def test_what_a_task_makes_of_its_files_can_be_written(forms, copy):
     put({"base/a": "1"})
-    to = tmp_path_factory.mktemp("out")
-    start = f"import shutil\nto = {str(to)!r}"
-    answer = f"[{copy}, os.system(f'echo 2 >>{{to}}/a && touch {{to}}/b')][1]"
-    assert ask(bare, answer, start) == "0"
     # Root could write whatever the modes are.
-    assert all(it.stat().st_mode & 0o200 for it in (to, to / "a"))
-    assert (to / "a").read_text() == "12\n"
+    change = f"""import shutil, tempfile
+def use(to):
+    {copy}
+    status = os.system(f'echo 2 >>{{to}}/a && touch {{to}}/b')
+    return status, [os.stat(it).st_mode & 0o200 for it in (to, to + "/a")], open(to + "/a").read()"""
+    expect_answer(ask_all(forms, "use(tempfile.mkdtemp())", change), "(0, [128, 128], '12\\n')")
 
 
 @pytest.mark.parametrize(
@@ -365,7 +388,7 @@ def test_what_a_task_makes_of_its_files_can_be_written(bare, copy, tmp_path_fact
         "shutil.rmtree('base')",
     ],
 )
-def test_a_library_can_do_without_writing_beside_the_code(bare, write):
+def test_a_library_can_do_without_writing_beside_the_code(forms, write):
     put({"rules.py": "N = 1", "base/a": ""})
     start = f"""
 import shutil, tempfile
@@ -377,11 +400,14 @@ def attempt():
     except PermissionError: return os.access(".", os.W_OK), os.access("rules.py", os.R_OK)
 """
     answer = "attempt(), sorted(glob.glob('**', recursive=True)), open('rules.py').read()"
-    assert ask(bare, answer, start) == "((False, True), ['base', 'base/a', 'rules.py'], 'N = 1')"
+    names = ["base", "base/a", "job.py", "main.py", "rules.py"]
+    expect_answer(ask_all(forms, answer, start), f"((False, True), {names}, 'N = 1')")
 
 
-def test_a_task_that_writes_among_its_files_is_told_why_it_cannot(bare):
-    assert "a job's files are read-only" in ask(bare, "open('out.txt', 'w').write('lost')")
+def test_a_task_that_writes_among_its_files_is_told_why_it_cannot(forms):
+    expect_error(
+        ask_all(forms, "open('out.txt', 'w').write('lost')"), "a job's files are read-only"
+    )
 
 
 @pytest.mark.parametrize(
@@ -391,13 +417,14 @@ def test_a_task_that_writes_among_its_files_is_told_why_it_cannot(bare):
         "int(subprocess.check_output([sys.executable, '-c', 'import rules; print(rules.N)'], env={}))",
     ],
 )
-def test_an_edit_after_submit_is_not_seen_however_its_file_is_read(bare, tmp_path, read):
+def test_an_edit_after_submit_is_not_seen_however_its_file_is_read(forms, tmp_path, read):
     put({"rules.py": "N = 1"})
     edit = f"os.system('echo N = 1000 >{tmp_path}/rules.py')"
-    assert ask(bare, f"{edit}, {read}", "import rules") == "(0, 1)"
+    before = "pathlib.Path('rules.py').write_text('N = 1')"
+    expect_answer(ask_all(forms, f"{edit}, {read}", "import rules", before=before), "(0, 1)")
 
 
-def test_secrets_and_clusters_do_not_travel(bare):
+def test_secrets_and_clusters_do_not_travel(bare, forms):
     key = "-----BEGIN OPENSSH PRIVATE KEY-----\nAAAA\n"
     put({".env": "", "deploy/id": key, "deploy/notes": "", "env/pyvenv.cfg": "", "data.txt": ""})
     put({"bank/lock": "", "bank/end-of-log": "", "worker/lock": "", "worker/disk-1.v2": ""})
@@ -405,7 +432,9 @@ def test_secrets_and_clusters_do_not_travel(bare):
     os.symlink(bare.dir / "credentials/operator", "credentials")
     # A placeholder has the sticky bit.
     answer = "sorted(subprocess.getoutput('find . -perm -1000 -prune -o -type f -print').split())"
-    assert ask(bare, answer) == "['./data.txt', './deploy/notes']"
+    expect_answer(
+        ask_all(forms, answer), "['./data.txt', './deploy/notes', './job.py', './main.py']"
+    )
 
 
 def put_what_stays_behind():
@@ -414,7 +443,7 @@ def put_what_stays_behind():
     os.chmod(".run", 0o755)
 
 
-def test_the_names_of_what_stays_behind_are_as_in_the_client(bare):
+def test_the_names_of_what_stays_behind_are_as_in_the_client(forms):
     put_what_stays_behind()
     looks = """[
         [test(it) for it in (".rc", ".lemmas", "target", ".none") for test in
@@ -430,11 +459,10 @@ def test_the_names_of_what_stays_behind_are_as_in_the_client(bare):
             (os.path.exists, os.path.lexists, lambda it: os.access(it, os.F_OK))],
         os.stat("target/solver", dir_fd=os.open(".", 0)).st_size,
     ]"""
-    start = f"def look(): return {' '.join(looks.split())}\nHERE = look()"
-    assert ask(bare, "look() == HERE or ascii(look())", start) == "True"
-    assert ask(bare, "os.path.exists('../.none')", cwd="src") == "False"
-    named = f"client = allback.Client({bare.join!r}, data=['.lemmas', '.rc'])"
-    assert ask(bare, "os.listdir('.lemmas'), open('.rc').read()", named) == "(['a'], '1')"
+    expect_answer(ask_all(forms, " ".join(looks.split()), is_compared=True), "True")
+    expect_answer(ask_all(forms, "os.path.exists('../.none')", cwd="src"), "False")
+    answer = "os.listdir('.lemmas'), open('.rc').read()"
+    expect_answer(ask_all(forms, answer, data=[".lemmas", ".rc"], without=NO_DATA), "(['a'], '1')")
 
 
 @pytest.mark.parametrize(
@@ -448,29 +476,30 @@ def test_the_names_of_what_stays_behind_are_as_in_the_client(bare):
         "[*pathlib.Path().rglob('solver')]",
     ],
 )
-def test_a_look_into_what_stays_behind_fails_and_names_it(bare, look):
+def test_a_look_into_what_stays_behind_fails_and_names_it(forms, look):
     put_what_stays_behind()
-    start = "HOME = []"
-    again = "HOME.append(os.getcwd()), os.chdir(HOME[0])"
-    assert "has not travelled" in ask(bare, f"{again}, bool(caught(lambda: {look}))", start)
+    expect_error(ask_all(forms, f"bool(caught(lambda: {look}))"), "has not travelled")
 
 
-def test_a_hidden_file_above_the_code_is_not_taken_for_missing(bare):
+def test_a_hidden_file_above_the_code_is_not_taken_for_missing(forms):
     put_what_stays_behind()
-    assert ask(bare, "os.path.isfile('../.rc')", cwd="src") == "True"
-    assert ".rc has not travelled" in ask(bare, "caught(lambda: open('../.rc'))", cwd="src")
+    expect_answer(ask_all(forms, "os.path.isfile('../.rc')", cwd="src"), "True")
+    expect_error(
+        ask_all(forms, "caught(lambda: open('../.rc'))", cwd="src"), ".rc has not travelled"
+    )
 
 
-def test_a_module_with_tasks_is_imported_only_where_it_is_needed(bare):
+def test_a_module_with_tasks_is_imported_only_where_it_is_needed(forms):
     rules = "ALL = []\ndef cuts():\n import plugin\n return plugin.cut"
     plugin = f"import rules\nrules.ALL.append('cut')\n{task('return rules.ALL', 'cut')}"
     put({"rules.py": rules, "plugin.py": plugin})
-    assert ask(bare, "rules.ALL", "import rules") == "[]"
+    without = {"a folder's program is each file that has a task": ["command folder"]}
+    expect_answer(ask_all(forms, "rules.ALL", "import rules", without=without), "[]")
 
 
 @pytest.mark.parametrize("spawn", ["cut.options(slots=2)", "relay.options(slots=2), cut"])
 def test_a_process_imports_the_module_of_a_task_that_is_new_to_it(spawn):
-    # A task of two slots gets another process than its parent's.
+    # A task of two slots gets another process than its parent's, so this needs a cluster of its own.
     put({"plugin.py": task("return 7", "cut")})
     start = f"def go(cx):\n from plugin import cut\n cx.spawn({spawn})\n"
     start += task("cx.spawn(it)", "relay").replace("(cx)", "(cx, it)")
@@ -479,70 +508,99 @@ def test_a_process_imports_the_module_of_a_task_that_is_new_to_it(spawn):
 
 
 @pytest.mark.parametrize("is_home", [True, False], ids=["home", "large"])
-def test_only_the_code_of_a_home_or_a_large_folder_travels(bare, tmp_path, is_home):
+def test_only_the_code_of_a_home_or_a_large_folder_travels(forms, tmp_path, is_home):
     put({"rules.py": "N = 1", "pack/__init__.py": "", "pack/n.txt": "2"})
     put({"diary.txt": "3", "problems/a.cnf": "4"})
     with open("large", "wb") as file:
         file.truncate(0 if is_home else 1 << 40)
     env = {"HOME": str(tmp_path)} if is_home else {}
     code = "__import__('rules').N, open('pack/n.txt').read()"
-    assert ask(bare, code, env=env) == "(1, '2')"
+    without = {"a folder that is named travels whole": ["command folder"]}
+    expect_answer(ask_all(forms, code, env=env, without=without), "(1, '2')")
     for look in "open('diary.txt')", "glob.glob('problems/*')", "os.system('cat diary.txt')":
-        assert "has not travelled" in ask(bare, f"caught(lambda: {look})", env=env)
-    named = f"client = allback.Client({bare.join!r}, data='problems')"
-    assert ask(bare, "glob.glob('problems/*')", named, env=env) == "['problems/a.cnf']"
+        said = ask_all(forms, f"caught(lambda: {look})", env=env, without=without)
+        expect_error(said, "has not travelled")
+    said = ask_all(forms, "glob.glob('problems/*')", data=["problems"], env=env, without=NO_DATA)
+    expect_answer(said, "['problems/a.cnf']")
 
 
-def test_the_folder_of_a_command_does_not_travel(bare):
+def test_the_folder_of_a_command_does_not_travel(forms):
     start = f"BIN = {os.path.dirname(sys.executable)!r}; sys.path.insert(0, BIN)"
     look = "os.system('ls ' + os.getcwd().split('/files/')[0] + '/files' + BIN)"
-    assert "has not travelled" in ask(bare, look, start)
+    expect_error(ask_all(forms, look, start), "has not travelled")
 
 
-def test_data_past_the_limit_is_refused(bare):
+def test_data_past_the_limit_is_refused(forms):
     with open("large", "wb") as file:
         file.truncate(2 << 30)
-    said = ask(bare, 1, f"client = allback.Client({bare.join!r}, data='large')")
-    assert "large, the program is over 1024 MiB" in said
+    said = ask_all(forms, "1", data=["large"], without=NO_DATA)
+    expect_error(said, "large, the program is over 1024 MiB")
 
 
-def test_a_folder_above_the_code_is_not_taken_for_empty(bare):
+def test_a_folder_above_the_code_is_not_taken_for_empty(forms):
     put({"data/a.cnf": "", "src/rules.py": ""})
-    assert "has not travelled" in ask(bare, "glob.glob('../data/*')", cwd="src")
+    answer = "glob.glob('../data/*')"
+    expect_error(ask_all(forms, answer, cwd="src"), "has not travelled")
+    said = ask_all(forms, answer, cwd="src", data=["../data"], without=NO_DATA)
+    expect_answer(said, "['../data/a.cnf']")
 
 
-def test_a_variable_that_no_code_names_does_not_travel(bare):
+def test_a_path_in_a_result_is_the_clients(forms):
+    put({"lib/rules.txt": ""})
+    answer = "pathlib.Path('lib/rules.txt').absolute(), os.path.abspath('lib')"
+    expect_answer(ask_all(forms, answer, is_compared=True), "True")
+
+
+def test_a_child_gets_a_function_with_its_variables(forms):
+    change = """import cloudpickle
+def work(): return DEPTH
+def in_child():
+    code = 'import pickle, sys; print(pickle.load(sys.stdin.buffer)())'
+    return int(subprocess.check_output([sys.executable, '-c', code], input=cloudpickle.dumps(work)))
+def set_up():
+    global DEPTH
+    DEPTH = 9
+DEPTH = 1"""
+    expect_answer(ask_all(forms, "set_up() or in_child()", change), "9")
+
+
+def test_the_settings_of_the_callers_thread_travel(forms):
+    change = "import decimal\ndecimal.getcontext().prec = 50"
+    expect_answer(ask_all(forms, "len(str(decimal.Decimal(2).sqrt()))", change), "51")
+
+
+def test_a_variable_that_no_code_names_does_not_travel(forms):
     look = "os.system('grep -q hunter$((1 + 1)) ' + os.getcwd().split('/files/')[0] + '/files/.allback-plan')"
     start = "PASSWORD = 'hunter' + str(2)"
-    assert [ask(bare, f"{look}, {it}", start) for it in (7, "len(PASSWORD)")] == [
-        "(256, 7)",
-        "(0, 7)",
-    ]
+    for rest, answer in (7, "(256, 7)"), ("len(PASSWORD)", "(0, 7)"):
+        expect_answer(ask_all(forms, f"{look}, {rest}", start, without=NO_VARIABLES), answer)
 
 
 @pytest.mark.parametrize(
-    "start", ["import pluggy; USE = lambda: pluggy", "USE = lambda: __import__('pluggy')"]
+    "start", ["import pluggy\ndef USE(): return pluggy", "USE = lambda: __import__('pluggy')"]
 )
-def test_a_worker_with_another_version_of_a_package_names_both(bare, start):
+def test_a_worker_with_another_version_of_a_package_names_both(forms, start):
     put({"site-packages/pluggy-0.0.1.dist-info/RECORD": ""})
     start = f"sys.path.insert(0, 'site-packages')\n{start}"
-    said = ask(bare, "bool(caught(USE))", start)
-    assert "the job needs pluggy 0.0.1, and this worker has pluggy 1." in said
-    assert ask(bare, 7, start) == "7"
+    said = ask_all(forms, "bool(caught(USE))", start, without=OWN_ENVIRONMENT)
+    expect_error(said, "the job needs pluggy 0.0.1, and this worker has pluggy 1.")
+    expect_answer(ask_all(forms, "7", start, without=OWN_ENVIRONMENT), "7")
 
 
-def test_a_task_does_not_go_on_without_a_package_that_its_client_has(bare):
+def test_a_task_does_not_go_on_without_a_package_that_its_client_has(forms):
     put({"site-packages/fast.py": "N = 9"})
     put({"rules.py": "def f():\n try: import fast\n except ImportError: return 0\n return fast.N"})
-    assert ask(bare, "rules.f()", "import rules") == "0"
-    said = ask(bare, "caught(rules.f)", "import rules; sys.path.append('site-packages')")
-    assert "the job imports fast, which the client has and this worker lacks" in said
+    expect_answer(ask_all(forms, "rules.f()", "import rules"), "0")
+    start = "import rules; sys.path.append('site-packages')"
+    said = ask_all(forms, "caught(rules.f)", start, without=OWN_ENVIRONMENT)
+    expect_error(said, "the job imports fast, which the client has and this worker lacks")
 
 
-def test_a_job_has_its_clients_optimization(bare):
+def test_a_job_has_its_clients_optimization(forms):
     put({"rules.py": "def f():\n assert False\n return __debug__"})
-    code = f"import rules\n{task('return rules.f()')}print(*allback.Client().run(solve).results)"
-    assert output("-Oc", code, env=join_env(bare)) == "False"
+    env = {"PYTHONOPTIMIZE": "1"}
+    said = ask_all(forms, "rules.f()", "import rules", env=env, without=OWN_ENVIRONMENT)
+    expect_answer(said, "False")
 
 
 def test_a_script_that_runs_again_gets_its_job_unless_a_variable_differs(bare):

@@ -45,6 +45,26 @@ assert not wrong, "\\n".join(wrong)
 """
 
 
+PROGRAMS = """\
+import allback, tasks
+
+with allback.Client(timeout=120) as client:
+    for way, depth in {"shipped": 5, "Program": 9, "file": 1, "folder": 1, "prover": None}.items():
+        client.resume(f"../{way}-copy")
+        jobs = {f"{way} {state}": [depth] * 3 for state in ("suspended", "running")}
+        if way in ("Program", "file"):
+            # The paths and tags of its tasks are from a copy that has its folder at the top.
+            program = allback.Program("set_up.py", 7) if depth == 9 else allback.Program("tasks.py")
+            client.resume(f"../{way}-copy", name=f"{way} mended", program=program.search)
+            jobs[f"{way} mended"] = [depth, depth, 7 if depth == 9 else 1]
+        for name, depths in jobs.items():
+            counters = client.job(name).wait(120).counters
+            assert counters == ({"proved": 3, "once": 1} if depth else {"proved": 3}), name
+            proofs = [tasks.Proof(f"goal {n}", it) for n, it in enumerate(depths) if depth]
+            assert sorted(client.job(name).results(), key=lambda it: it.goal) == proofs, name
+"""
+
+
 @pytest.mark.parametrize("release", ["6b514bc1", "d30d071b"])
 def test_python_jobs_results_and_copies_outlast_an_upgrade(release: str, tmp_path: Path) -> None:
     check(release, tmp_path, ["first", "spare", "second"], CHECK)
@@ -52,6 +72,10 @@ def test_python_jobs_results_and_copies_outlast_an_upgrade(release: str, tmp_pat
 
 def test_stored_hashes_outlast_an_upgrade(tmp_path: Path) -> None:
     check("d30d071b-hashes", tmp_path, ["first"], HASHES)
+
+
+def test_each_way_to_ship_outlasts_an_upgrade(tmp_path: Path) -> None:
+    check("bb87b84a-programs", tmp_path, ["first"], PROGRAMS)
 
 
 def check(name: str, top: Path, replicas: list[str], script: str) -> None:

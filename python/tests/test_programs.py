@@ -86,7 +86,7 @@ def test_a_script_may_be_its_own_program_and_gets_its_own_classes(bare):
 
 
 def test_its_identity_is_that_of_its_files_and_arguments():
-    code = "import allback; print(allback.Program('src/prover.py', {})._gather([]).digest(True))"
+    code = "import allback; print(allback.Program('src/prover.py', {})._gather([])[0].digest(True))"
     first, again, other = (output("-c", code.format(it)) for it in ("{*'abc'}", "{*'cba'}", "9"))
     put({"src/axioms.txt": ""})
     assert first == again and len({first, other, output("-c", code.format(9))}) == 3
@@ -136,9 +136,118 @@ def test_data_travels_from_a_large_folder():
         assert cluster.run(program.read, "in/a.txt").results == ["a"]
         with pytest.raises(allback.JobFailed, match="b.txt"):
             cluster.run(program.read, "in/b.txt")
-        with pytest.raises(allback.AllbackError, match="not in the folder"):
-            put({"other/prover.py": PROVER})
-            cluster.run(allback.Program("other/prover.py").solve)
+        put({"other/prover.py": PROVER})
+        assert cluster.run(allback.Program("other/prover.py").read, "../src/in/a.txt").results == [
+            "a"
+        ]
+
+
+def test_a_repeat_needs_the_same_folder_and_files_but_a_log_may_grow(bare):
+    def submit(folder):
+        return bare.submit("problem", allback.Program(f"{folder}/prover.py").read, "goal.txt")
+
+    put({"src/goal.txt": "p", "src/run.log": "", "other/goal.txt": "q", "other/prover.py": PROVER})
+    assert [*submit("src").results()] == ["p"]
+    put({"src/run.log": "submitted"})
+    assert [*submit("src").results()] == ["p"]
+    with pytest.raises(allback.JobFailed, match="run.log has not travelled"):
+        bare.run(allback.Program("src/prover.py").read, "run.log")
+    put({"src/goal.txt": "r"})
+    for folder in "other", "src":
+        with pytest.raises(allback.Refused):
+            submit(folder)
+
+
+def test_the_command_does_not_mend_a_job_whose_set_up_has_arguments(bare):
+    put({"src/prover.py": PROVER.replace("return goal, DEPTH", "return typo, DEPTH")})
+    job = bare.submit("typo", allback.Program("src/prover.py", 0).solve, "a", on_failure="park")
+    job.wait(check=False)
+    put({"src/prover.py": PROVER})
+    output("-m", "allback", "retry", "typo", "--program=src/prover.py", env=join_env(bare))
+    with pytest.raises(allback.JobStalled, match="the set-up's arguments"):
+        job.wait()
+    job.retry(allback.Program("src/prover.py").solve)
+    assert [*job.results()] == [("a", 2, 1)] * 4
+
+
+def test_paths_and_tags_outlast_a_program_from_another_folder(bare):
+    text = """
+        import allback, pathlib
+        GOAL = pathlib.Path(__file__).with_name("goal.txt")
+        @allback.task
+        def first(cx): cx.spawn_once(str(GOAL), count), cx.spawn(second, GOAL)
+        @allback.task
+        def count(cx): cx.add("once")
+        @allback.task
+        def second(cx, goal):
+            cx.spawn_once(str(GOAL), count)
+            return typo, goal == GOAL, goal.read_text()
+    """
+    put({"src/prover.py": text, "src/goal.txt": "p"})
+    job = bare.submit("moved", allback.Program("src/prover.py").first, on_failure="park")
+    job.wait(check=False)
+    put({"src/new/prover.py": text.replace("typo, ", ""), "src/new/goal.txt": "q"})
+    job.retry(allback.Program("src/new/prover.py").first)
+    assert ([*job.results()], job.wait().counters) == ([(True, "q")], {"once": 1})
+
+
+def test_a_file_that_would_run_under_a_second_name_is_refused(tmp_path):
+    text = (
+        "import allback\nclass Var: pass\n@allback.task\ndef fits(cx, it): return type(it) is Var"
+    )
+    put({"logic/__init__.py": "", "logic/prover.py": text})
+    code = """if True:
+        import allback, logic.prover
+        with allback.LocalCluster(1) as cluster:
+            try: print(cluster.run(allback.Program("logic/prover.py").fits, logic.prover.Var()))
+            except allback.JobFailed as failure: print(failure)
+    """
+    assert "logic.prover would have its classes a second time" in output("-c", code)
+
+
+def test_a_keyword_is_the_jobs_unless_the_task_takes_it(bare):
+    text = """
+        import allback
+        @allback.task
+        def plain(cx): return "plain"
+        @allback.task
+        def weigh(cx, *, weight, on_failure): return weight, on_failure
+        made = allback.task(name="made")(lambda cx: None)
+    """
+    put({"src/prover.py": text})
+    program = allback.Program("src/prover.py")
+    job = bare.submit("heavy", program.plain, weight=2)
+    assert ([*job.results()], job.status().weight) == (["plain"], 2)
+    job = bare.submit("light", program.weigh, weight=2, on_failure="park")
+    assert ([*job.results()], job.status().weight) == ([(2, "park")], 1)
+    with pytest.raises(TypeError, match="with_job_options"):
+        bare.submit("unknown", program.made, weight=2)
+
+
+@pytest.mark.parametrize("ship", [True, False])
+def test_a_task_starts_in_the_jobs_folder_wherever_the_last_has_gone(ship):
+    text = """
+        import allback, os
+        @allback.task
+        def wander(cx, left):
+            cx.emit(os.path.exists("wanderer.py"))
+            os.chdir("/")
+            if left: cx.spawn(wander, left - 1)
+    """
+    put({"wanderer.py": text})
+    code = "import wanderer; print(client.run(wanderer.wander, 2).results)"
+    with allback.LocalCluster(1, modules=["./wanderer.py"]) as cluster:
+        assert client(cluster, code, ship) == "[True, True, True]"
+
+
+def test_a_prover_does_not_take_a_folder_above_its_own_for_missing(bare):
+    script = "echo allback 2 look; while read -r _ n _; do ls ../data >&2; echo $n done; done"
+    put({"src/run.sh": script, "data/a.cnf": ""})
+    output(
+        "-m", "allback", *["submit", "above", "look", "--program", "src", "--", "sh", "run.sh"], env=join_env(bare)
+    )
+    with pytest.raises(allback.JobFailed, match="data has not travelled"):
+        bare.job("above").wait()
 
 
 @pytest.mark.parametrize(

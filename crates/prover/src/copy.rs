@@ -15,7 +15,7 @@ use std::time::SystemTime;
 
 use rustix::process::{Resource, getrlimit};
 
-use crate::program::{Kind, LAUNCH, Program, is_folder};
+use crate::program::{Kind, Program, is_folder};
 use crate::scratch::{FOLDER_PREFIX, Scratch, remove_all};
 use crate::watch::{SIGN, Watch, Witness};
 use crate::watcher::Watcher;
@@ -84,9 +84,9 @@ impl Copy {
     /// Unpacks a program at `path`, unless another worker has done so, and watches it.
     pub fn of(program: &Program, path: &Path, watcher: Arc<Watcher>) -> io::Result<Copy> {
         let folder = Scratch::shared(path)?;
+        folder.claim()?;
         let top = program.unpack(folder.path())?;
-        // A Python client names each file by its whole path.
-        let origin = if program.files.contains_key(Path::new(LAUNCH)) { "/" } else { "" }.as_ref();
+        let origin = if program.has_whole_paths() { "/" } else { "" }.as_ref();
         let watch = Watch::of(program, (folder.path(), &top), origin, watcher)?;
         if !folder.is_in_place() {
             // The watch may be on the next copy of that name, whose workers do not know of this one.
@@ -231,7 +231,9 @@ mod tests {
     fn program(start: &Start) -> Program {
         let folder = tempfile::tempdir().unwrap();
         sh("mkdir -p data .git/a .git/b && echo 1 >data/a && echo 2 >.git/a/b", folder.path());
-        Program::at(folder.path()).unwrap().started_by(start.clone())
+        let mut program = Program::new(start.clone());
+        program.add_folder(folder.path()).unwrap();
+        program
     }
 
     fn sh(script: &str, folder: &Path) {
@@ -291,6 +293,15 @@ mod tests {
             let verdict = verdict(start, script);
             assert!(matches!(verdict, Err(Error::LeftBehind(_))), "{script}: {verdict:?}");
         }
+    }
+
+    #[test]
+    fn a_removal_that_the_kernel_does_not_report_is_damage() {
+        let (place, program) = (tempfile::tempdir().unwrap(), program(&starts()[0]));
+        let copy = copy_in(&place.path().join("shared"), &program);
+        let witness = Witness::from_now_on(&copy.watch);
+        sh("mv shared elsewhere", place.path());
+        assert!(matches!(witness.ensure_unmisled(), Err(Error::Damaged(_))));
     }
 
     #[test]

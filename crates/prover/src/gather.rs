@@ -12,13 +12,15 @@ use std::{env, fs, io};
 use crate::Error;
 use crate::archive::{self, KEYS};
 use crate::pem::{is_pem, is_private_key};
-use crate::program::{File, Kind, MAX_PROGRAM_BYTES, Program, is_folder};
+use crate::program::{FOLDER, File, Kind, MAX_PROGRAM_BYTES, Program, is_folder};
 use crate::watch::is_placeholder;
 
 /// Surroundings of up to so many bytes and entries are small. Each `submit` reads and puts them.
 const SMALL: (u64, usize) = (32 << 20, 2000);
 /// A folder that has one of these is a virtual environment or a build's output.
 const CACHE_SIGNS: [&str; 3] = ["pyvenv.cfg", "conda-meta", "CACHEDIR.TAG"];
+/// The endings of files that grow beside the code while a job runs.
+const LOGS: [&str; 4] = ["log", "out", "err", "ipynb"];
 
 impl Program {
     /// Adds a file under `name`, or all that is in a folder but for what is hidden, caches, credentials
@@ -94,6 +96,22 @@ impl Program {
             }
         }
         Ok(())
+    }
+
+    /// Has its folder and the surroundings count toward the digest, so that a repeated submission never gets the answer
+    /// to another problem. Logs would then refuse every repeat, and so they stay behind.
+    pub(crate) fn count_surroundings(&mut self) {
+        let is_log = |name: &PathBuf, file: &mut File| {
+            let has_ending = name.extension().is_some_and(|it| LOGS.iter().any(|log| it == *log));
+            has_ending && file.is_surrounding && file.kind == Kind::Plain && !is_folder(name)
+        };
+        for (name, _) in Vec::from_iter(self.files.extract_if(.., is_log)) {
+            self.leave_behind(&Path::new("/").join(&name), &name);
+        }
+        for (name, file) in &mut self.files {
+            let is_users = file.has_travelled() && !is_folder(name) && !is_hidden(name);
+            file.is_surrounding &= !is_users && name != Path::new(FOLDER);
+        }
     }
 
     /// Whether the file or folder of this name travels.
@@ -217,12 +235,26 @@ impl Program {
     }
 }
 
+/// That of an absolute path, in a program with whole paths.
+pub(crate) fn name_of(path: &Path) -> &Path {
+    path.strip_prefix("/").unwrap_or(path)
+}
+
+/// An absolute path in which only the last step may be a link.
+pub(crate) fn with_real_folder(path: &Path) -> Result<PathBuf, Error> {
+    let real = std::path::absolute(path).and_then(|it| match it.parent().zip(it.file_name()) {
+        Some((folder, name)) => Ok(folder.canonicalize()?.join(name)),
+        None => it.canonicalize(),
+    });
+    real.map_err(unreadable(path))
+}
+
 fn entries(folder: &Path) -> io::Result<Vec<PathBuf>> {
     list(folder)?.collect()
 }
 
 /// All of a folder's entries, but for Python's bytecode, which comes and goes by itself.
-pub(crate) fn list(folder: &Path) -> io::Result<impl Iterator<Item = io::Result<PathBuf>>> {
+pub(crate) fn list(folder: &Path) -> io::Result<impl Iterator<Item = io::Result<PathBuf>> + use<>> {
     // A task may submit a job, and a worker's folder may lie near the user's.
     if is_placeholder(folder) {
         return Err(io::Error::other("it has not travelled with the job"));
@@ -234,8 +266,11 @@ pub(crate) fn list(folder: &Path) -> io::Result<impl Iterator<Item = io::Result<
 /// Whether it goes along with the folder that it is in.
 pub(crate) fn may_travel(path: &Path) -> bool {
     let is_clutter = || match path.is_dir() {
-        true => CACHE_SIGNS.iter().any(|sign| path.join(sign).exists()) || is_cluster(path),
-        false => !path.is_file(),
+        true => {
+            let is_cache = CACHE_SIGNS.iter().any(|sign| path.join(sign).exists());
+            is_cache || is_cluster(path) || is_place(path)
+        }
+        false => !path.is_file() || path.ends_with("nohup.out"),
     };
     !(is_hidden(path) || is_placeholder(path) || is_clutter() || is_secret(path))
 }
@@ -294,6 +329,19 @@ fn is_cluster(folder: &Path) -> bool {
     let layout = fs::read(folder.join("layout.json")).unwrap_or_default();
     serde_json::from_slice::<serde_json::Value>(&layout)
         .is_ok_and(|it| ["tls", "banks", "workers"].iter().all(|key| it.get(key).is_some()))
+}
+
+/// Whether it has the copy of a job, which may be the very job whose submission is being repeated.
+fn is_place(folder: &Path) -> bool {
+    let is_edition = |name: &str| {
+        let is_number = |it: &str| it.len() >= 4 && it.bytes().all(|it| it.is_ascii_hexdigit());
+        name.split('-').map(is_number).eq([true; 3])
+    };
+    let files = ["claims", "manifests"].into_iter().flat_map(|it| list(&folder.join(it)));
+    files
+        .flatten()
+        .flatten()
+        .any(|it| it.file_name().and_then(OsStr::to_str).is_some_and(is_edition))
 }
 
 /// Whether it is a key or a folder of credentials, or a link to one. Every client and worker can

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -66,15 +67,29 @@ struct Unpacked {
     launch: Launch,
     /// For Python: what its parent's [`Settings`] have from the program.
     python: Option<String>,
-    /// What its copy puts before each of the client's paths, if a Python client has made it.
+    /// What its copy puts before each of the client's paths, if it is Python and has those whole.
     prefix: Option<Arc<[u8]>>,
+    /// For Python that was named by its file or folder: where that folder is in the copy.
+    named_folder: Option<Arc<[u8]>>,
+    set_up: SetUp,
     has_clients_keys: bool,
     starts: Starts,
     used_at: Mutex<Instant>,
+    /// The name of the one that it runs in, unless that is the top or its plan has it.
+    folder: Option<PathBuf>,
     /// The folders that have travelled.
     folders: BTreeSet<PathBuf>,
     /// It comes last, since `launch` must no longer watch it as it is removed.
     copy: Copy,
+}
+
+/// What a Python program says about the arguments of its set-up.
+#[derive(PartialEq)]
+enum SetUp {
+    HasArguments,
+    HasNone,
+    /// The command has shipped it, which cannot give any.
+    Unsaid,
 }
 
 impl Host {
@@ -129,7 +144,8 @@ impl Host {
         let respelt = all().filter(|_| copies.first().unwrap_or(&own).has_clients_keys);
         let prefixes = respelt.filter_map(|it| it.prefix.clone()).collect();
         let first_launch = copies.first().and_then(|it| it.python.clone());
-        let programs = Lineage { tables: programs, names, prefixes, first_launch };
+        let folders = all().map_while(|it| it.named_folder.clone()).collect();
+        let programs = Lineage { tables: programs, names, prefixes, folders, first_launch };
         let result = self.run_in(&own, task, &programs, cx);
         // The process has answered for its own copy. But a run that was misled may also fail in any way.
         let unasked = &witnesses[..witnesses.len() - usize::from(result.is_ok())];
@@ -258,8 +274,18 @@ impl Host {
         let is_own = program.is_python();
         let python = is_own.then(|| program.launch());
         let is_clients = python.as_ref().is_some_and(|it| !it.is_empty());
-        let top = is_clients.then(|| copy.top.canonicalize()).transpose()?;
-        let prefix = top.map(|it| it.into_os_string().into_encoded_bytes().into());
+        let real = copy.top.canonicalize()?;
+        let bytes = |path: PathBuf| Arc::from(path.into_os_string().into_vec());
+        let inside =
+            |top: &Path| PathBuf::from_iter([top].into_iter().chain(program.folder()).flatten());
+        let (folder, start) = (program.folder().map(PathBuf::from), inside(&copy.top));
+        let named_folder = (is_own && !is_clients).then(|| bytes(inside(&real)));
+        let prefix = (is_own && program.has_whole_paths()).then(|| bytes(real));
+        let set_up = match program.files.get(Path::new(program::ARGUMENTS)) {
+            Some(file) if !file.bytes.is_empty() => SetUp::HasArguments,
+            None if program.folder().is_some() => SetUp::Unsaid,
+            _ => SetUp::HasNone,
+        };
         let has_clients_keys = program.files.contains_key(Path::new(program::CLIENTS_KEYS));
         let starts = Starts::at_once(if is_own { self.most_starting } else { u32::MAX });
         match program.start {
@@ -267,7 +293,7 @@ impl Host {
                 let is_shipped = words[0].contains('/');
                 command.extend(words.into_iter().map(Into::into));
                 if is_shipped {
-                    command[0] = copy.top.join(&command[0]).into();
+                    command[0] = start.join(&command[0]).into();
                 }
             }
             Start::Python(modules) => {
@@ -281,12 +307,24 @@ impl Host {
             memory: self.memory,
             cores_per_slot: self.cores_per_slot,
             // Python enters the files by itself.
-            folder: Some(if is_own { path.into() } else { copy.top.clone() }),
+            folder: Some(if is_own { path.into() } else { start }),
             watch: Some(copy.watch.clone()),
             is_own,
         };
         let used_at = Mutex::new(Instant::now());
-        Ok(Unpacked { launch, python, prefix, has_clients_keys, starts, used_at, folders, copy })
+        Ok(Unpacked {
+            launch,
+            python,
+            prefix,
+            named_folder,
+            set_up,
+            has_clients_keys,
+            starts,
+            used_at,
+            folder,
+            folders,
+            copy,
+        })
     }
 
     fn tidy(&self) {
@@ -312,6 +350,7 @@ impl Host {
         drop(over);
         let others = Vec::from_iter(self.programs.lock().values().cloned());
         others.into_iter().for_each(|it| it.forget_if_spoilt());
+        Scratch::renew_claims();
         self.parents.tidy(UNUSED_FOR);
         self.mended.tidy(UNUSED_FOR);
         let places = self.places.lock().clone();
@@ -335,8 +374,10 @@ impl Unpacked {
     /// Fits a task to this program that the job's `earlier` one has spawned.
     fn take_over(&self, task: &mut DynamicTask, earlier: &Unpacked) -> Result<(), Error> {
         // Only a client's program has a launch, and the client's variables.
-        if self.python.as_deref() == Some("")
-            && earlier.python.as_ref().is_some_and(|it| !it.is_empty())
+        let lacks_variables = self.python.as_deref() == Some("")
+            && earlier.python.as_ref().is_some_and(|it| !it.is_empty());
+        if lacks_variables
+            || (self.set_up == SetUp::Unsaid && earlier.set_up == SetUp::HasArguments)
         {
             let name = task.name.rsplit_once('@').map_or(&*task.name, |it| it.0);
             return Err(Error::Misfit(name.into()));
@@ -345,7 +386,8 @@ impl Unpacked {
         let is_outermost =
             |it: &&PathBuf| !it.parent().is_some_and(|it| earlier.folders.contains(it));
         let has_stayed =
-            earlier.folders.iter().filter(is_outermost).all(|it| self.folders.contains(it));
+            self.folder.as_ref().zip(earlier.folder.as_ref()).is_none_or(|(new, old)| new == old)
+                && earlier.folders.iter().filter(is_outermost).all(|it| self.folders.contains(it));
         if let Some((old, new)) = earlier.name().zip(self.name()).filter(|_| has_stayed) {
             old.replace(&new, &mut task.arguments);
         }

@@ -85,5 +85,6 @@ impl Installed {
         drop(spent);
         self.idle.lock().iter_mut().for_each(|(_, process)| _ = process.tidy());
         temporary::remove_left_over();
+        crate::scratch::Scratch::remove_left_over(crate::wire::WIRES.as_ref());
     }
 }

@@ -35,6 +35,7 @@
 
 mod archive;
 mod child;
+mod claim;
 mod copy;
 mod family;
 mod gather;
@@ -298,7 +299,7 @@ pub enum Error {
     /// A job's new program cannot read a task of this type, which runs in its old one instead.
     #[error(
         "`{0}` runs in its old program, since the new one lacks it, has it in another shape or version, \
-         or lacks the variables that only a Python client ships"
+         or lacks the variables or the set-up's arguments, which only a Python client ships"
     )]
     Misfit(String),
     /// It ended its task with `error`.

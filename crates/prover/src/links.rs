@@ -84,7 +84,8 @@ fn links_in_a_circle_end_and_stay_links() {
         std::fs::create_dir_all(top.path().join(link).parent().unwrap()).unwrap();
         std::os::unix::fs::symlink(target, top.path().join(link)).unwrap();
     }
-    let program = Program::at(&top.path().join("own")).unwrap();
+    let mut program = Program::new(crate::Start::Python(Vec::new()));
+    program.add_folder(&top.path().join("own")).unwrap();
     let links =
         program.files.iter().filter_map(|(name, it)| Some((name, text(name, it.target()?))));
     let shown =

@@ -10,9 +10,9 @@ use std::time::{Duration, Instant};
 use allback::{Context, DynamicTask, JobId, NewProgram, TableRef, WorkerId};
 use parking_lot::Mutex;
 
-use crate::Error;
 use crate::copy::Name;
 use crate::message::Types;
+use crate::{Error, own_folder};
 
 /// Comes between a task's name and its shape. That has no space, and a digest may follow after one.
 const SHAPE_MARK: &str = "@=";
@@ -90,6 +90,9 @@ pub(crate) struct Lineage {
     /// What each of those puts before the client's paths. There are none if an earlier release has submitted the job,
     /// whose bank may already have keys with them.
     pub prefixes: Vec<Arc<[u8]>>,
+    /// Where each has its folder, for as long as they were named by a Python file or folder. A mended one may have come
+    /// from another, or from an earlier release, which had that at the top of the copy.
+    pub folders: Vec<Arc<[u8]>>,
     /// How Python was started for the first, unless the task is still in that. The job keeps those hashes of texts.
     pub first_launch: Option<String>,
 }
@@ -97,6 +100,9 @@ pub(crate) struct Lineage {
 impl Lineage {
     /// Gives a path in a tag or a statement the client's spelling, or else that of the job's first program.
     pub fn respell(&self, key: &mut Vec<u8>) {
+        for later in self.folders.iter().skip(1) {
+            *key = own_folder::replace(key, later, &self.folders[0]);
+        }
         for prefix in &self.prefixes {
             let mut end = key.len();
             while let Some(at) = memchr::memmem::rfind(&key[..end], prefix) {

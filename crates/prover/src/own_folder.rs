@@ -39,7 +39,7 @@ fn has_a_pickle(line: &[u8]) -> bool {
     matches!(given.0, Body::Pickle(_))
 }
 
-fn replace(text: &[u8], old: &[u8], new: &[u8]) -> Vec<u8> {
+pub(crate) fn replace(text: &[u8], old: &[u8], new: &[u8]) -> Vec<u8> {
     let (mut done, mut rest) = (Vec::new(), text);
     while let Some(at) = memmem::find(rest, old) {
         done.extend([&rest[..at], new].concat());

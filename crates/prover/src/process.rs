@@ -52,6 +52,8 @@ const MAX_UNSENT_BYTES: usize = 64 << 20;
 const DEADLOCK: Duration = Duration::from_secs(10);
 /// Any result within its limit fits. JSON takes up to 23 bytes for a float that is stored in three.
 const MAX_LINE_BYTES: usize = 8 * MAX_PAYLOAD_BYTES;
+/// A prover that has been given more files on disk is replaced, since each stays locked in memory for it.
+const MOST_GUARDED: usize = 256;
 
 /// How to start a prover.
 pub(crate) struct Launch {
@@ -102,10 +104,10 @@ pub(crate) struct Process {
     pub slots: u32,
     /// The tables that it keeps for its next task.
     pub kept: Vec<TableRef>,
-    /// The copies on disk that it was given, and may still have mapped.
+    /// The copies on disk that it was given. Nothing shows for sure that none of its processes maps one any more.
     pub lent: Vec<Lent>,
-    /// Those that it still mapped when their tasks let go of them.
-    stand_ins: Vec<StandIn>,
+    /// The same for the files on disk that have stood in for tables.
+    pub stand_ins: Vec<StandIn>,
     /// Where its relative paths start.
     pub folder: PathBuf,
     /// Its `$TMPDIR`.
@@ -141,23 +143,11 @@ impl Process {
         self.memory.is_some() || *self.has_cpu_limit.get_or_init(|| self.child.has_cpu_limit())
     }
 
-    /// Has the copies on disk that it still maps watched, while the result lives. If one can no longer be,
+    /// Has the copies on disk that it was given watched, while the result lives. If one can no longer be,
     /// it must be given no more tasks.
-    pub fn watch_mappings(&mut self) -> Option<Vec<Mapped>> {
-        if !self.lent.is_empty() {
-            let inodes = mapped_inodes(self.pid());
-            self.lent.retain(|copy| inodes.contains(&copy.inode));
-        }
-        self.lent.iter().map(Lent::watch).collect()
-    }
-
-    /// Keeps these locked, and any earlier ones, if it still maps them.
-    pub fn keep_if_mapped(&mut self, stand_ins: impl IntoIterator<Item = StandIn>) {
-        self.stand_ins.extend(stand_ins);
-        if !self.stand_ins.is_empty() {
-            let inodes = mapped_inodes(self.pid());
-            self.stand_ins.retain(|it| inodes.contains(&it.inode));
-        }
+    pub fn watch_mappings(&self) -> Option<Vec<Mapped>> {
+        let is_affordable = self.lent.len() + self.stand_ins.len() <= MOST_GUARDED;
+        is_affordable.then(|| self.lent.iter().map(Lent::watch).collect())?
     }
 
     /// Starts a prover, perhaps for a task of some type, and hears which types it knows. It ends with
@@ -528,15 +518,6 @@ fn watch(input: &UnixStream, output: &UnixStream) -> io::Result<OwnedFd> {
         epoll::add(&stirrings, socket, epoll::EventData::new_u64(0), changes)?;
     }
     Ok(stirrings)
-}
-
-/// The files that a process and its descendants have mapped, as far as `/proc` shows them.
-fn mapped_inodes(pid: u32) -> Vec<u64> {
-    let read = |name: &str| std::fs::read(format!("/proc/{pid}/{name}")).unwrap_or_default();
-    let (maps, children) = (read("maps"), read(&format!("task/{pid}/children")));
-    let (maps, children) = (String::from_utf8_lossy(&maps), String::from_utf8_lossy(&children));
-    let own = maps.lines().filter_map(|line| line.split_whitespace().nth(4)?.parse().ok());
-    own.chain(children.split_whitespace().flat_map(str::parse).flat_map(mapped_inodes)).collect()
 }
 
 impl Drop for Process {

@@ -1,20 +1,26 @@
 //! A program that travels with its job, as its submitter sees it.
 
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use allback::{Client, DynamicTask, TableRef};
 use serde::{Deserialize, Serialize};
+use serde_bytes::Bytes;
 
 use crate::Error;
-use crate::gather::unreadable;
+use crate::gather::{name_of, unreadable, with_real_folder};
 use crate::links::Links;
 
 /// The submitter has all of a program in memory, and so has each worker as it unpacks it.
 pub(crate) const MAX_PROGRAM_BYTES: u64 = 1 << 30;
-/// The file that tells Python which folder a program was taken from.
-pub(crate) const ORIGIN: &str = ".allback-origin";
+/// The file that names the folder in which a program runs, as its submitter spells that. Such a program has each file
+/// under its whole path, like a Python client's. One without this or a [`LAUNCH`] has its folder at the top.
+pub(crate) const FOLDER: &str = ".allback-folder";
+/// The file with the arguments of a Python program's set-up. Only `allback.Program` adds it, even if it is empty.
+pub(crate) const ARGUMENTS: &str = ".allback-arguments";
 /// The file in which a Python client says how its job's interpreter must be started.
 pub(crate) const LAUNCH: &str = ".allback-launch";
 /// A job whose first program has this file spells the paths in its tags and statements as its client does.
@@ -115,36 +121,60 @@ impl Program {
         Program::at_with(path, &[])
     }
 
-    /// The same, with more `data` for a Python file: paths in its folder that travel however large that is.
+    /// The same, with more `data` for a Python file: files and folders that travel however large they are.
     pub fn at_with(path: &Path, data: &[PathBuf]) -> Result<Program, Error> {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
-        let mut program = Program::new(Start::Python(Vec::new()));
         if path.is_dir() {
-            program.add_folder(path)?;
-            program.note_origin(path)?;
+            let folder = path.canonicalize().map_err(unreadable(path))?;
+            let mut program = Program::running_in(&folder, Vec::new());
+            program.add(&folder, name_of(&folder))?;
+            return program.outline_around(&folder).map(|()| program);
+        }
+        if !name.ends_with(".py") {
+            let mut program = Program::new(Start::Command(vec![format!("./{name}")]));
+            program.add(path, Path::new(&*name))?;
+            program.files.values_mut().for_each(|file| file.kind = Kind::Executable);
             return Ok(program);
         }
-        program.add(path, Path::new(&*name))?;
-        if name.ends_with(".py") {
-            program.start = Start::Python(vec![name.into()]);
-            let folder = path.parent().filter(|it| *it != Path::new("")).unwrap_or(".".as_ref());
-            data.iter().try_for_each(|name| program.add(&folder.join(name), name))?;
-            program.add_surroundings(folder, Path::new(""))?;
-            program.outline()?;
-            program.note_origin(folder)?;
-        } else {
-            program.start = Start::Command(vec![format!("./{name}")]);
-            program.files.values_mut().for_each(|file| file.kind = Kind::Executable);
+        let file = with_real_folder(path)?;
+        let folder = file.parent().unwrap_or(&file);
+        let mut program = Program::running_in(folder, vec![name.into()]);
+        program.add(&file, name_of(&file))?;
+        for path in data {
+            let path = with_real_folder(path)?;
+            program.add(&path, name_of(&path))?;
         }
-        Ok(program)
+        program.add_surroundings(folder, name_of(folder))?;
+        program.count_surroundings();
+        program.outline_around(folder).map(|()| program)
+    }
+
+    fn running_in(folder: &Path, modules: Vec<String>) -> Program {
+        let mut program = Program::new(Start::Python(modules));
+        // A whole folder is the same program wherever it lies.
+        program.add_note(FOLDER, folder.as_os_str().as_bytes());
+        program.add_note(CLIENTS_KEYS, b"");
+        program
     }
 
     /// Has it started in another way.
-    pub fn started_by(mut self, start: Start) -> Program {
-        if matches!(start, Start::Command(_)) {
-            self.files.remove(Path::new(ORIGIN));
-        }
+    pub fn started_by(self, start: Start) -> Program {
         Program { start, ..self }
+    }
+
+    /// Gives the set-up of a Python program these pickled arguments, which may be empty.
+    #[doc(hidden)]
+    pub fn set_arguments(&mut self, pickle: &[u8]) {
+        match pickle {
+            [] => self.add_note(ARGUMENTS, pickle),
+            _ => self.add_file(ARGUMENTS.into(), pickle.into()),
+        }
+    }
+
+    /// Adds a file for the worker, which is no part of the digest.
+    fn add_note(&mut self, name: &str, bytes: &[u8]) {
+        self.files
+            .insert(name.into(), File { bytes: bytes.into(), ..File::name_only(Kind::Plain) });
     }
 
     /// Adds a file, unless there is one of that name.
@@ -174,8 +204,14 @@ impl Program {
     /// A digest of its files. Without their surroundings, it stays the same while a log beside them grows.
     pub fn digest(&self, with_surroundings: bool) -> blake3::Hash {
         let files = self.files.iter().filter(|(_, it)| with_surroundings || !it.is_surrounding);
-        let files =
-            Vec::from_iter(files.map(|(name, it)| (name.as_os_str().as_encoded_bytes(), it)));
+        let folder = self.folder().unwrap_or("".as_ref());
+        let inside = |name| match Path::strip_prefix(name, folder) {
+            Ok(rest) if !is_folder(name) => rest.as_os_str().as_bytes(),
+            _ => name.as_os_str().as_bytes(),
+        };
+        let files = Vec::from_iter(files.map(|(name, it)| {
+            (inside(name), it.kind, Bytes::new(it.target().map_or(&it.bytes, inside)))
+        }));
         let hasher = postcard::to_io(&(&self.start, files), blake3::Hasher::new());
         hasher.expect("a hasher takes any bytes").finalize()
     }
@@ -203,15 +239,14 @@ impl Program {
         String::from_utf8_lossy(fit.unwrap_or_default()).into()
     }
 
-    /// A script may put that folder on Python's path, and a worker may have other texts there.
-    ///
-    /// Earlier releases wrote no slash at its end. Python tells their jobs by that, and does not check their stored hashes.
-    fn note_origin(&mut self, folder: &Path) -> Result<(), Error> {
-        let origin = folder.canonicalize().map_err(unreadable(folder))?.join("");
-        self.add_file(ORIGIN.into(), origin.into_os_string().into_encoded_bytes());
-        // The job is the same from whichever folder it is submitted.
-        self.files.entry(ORIGIN.into()).and_modify(|it| it.is_surrounding = true);
-        Ok(())
+    /// The name of its [`FOLDER`].
+    pub(crate) fn folder(&self) -> Option<&Path> {
+        Some(name_of(OsStr::from_bytes(&self.files.get(Path::new(FOLDER))?.bytes).as_ref()))
+    }
+
+    /// Whether it has each file under the submitter's whole path.
+    pub(crate) fn has_whole_paths(&self) -> bool {
+        [FOLDER, LAUNCH].iter().any(|it| self.files.contains_key(Path::new(it)))
     }
 }
 
@@ -266,11 +301,8 @@ pub(crate) fn take_from(task: &mut DynamicTask) -> Result<Vec<TableRef>, Error> 
 
 /// A file's name need not be UTF-8, as serde demands of a path. One that is has the same encoding either way.
 mod by_bytes {
-    use std::ffi::OsStr;
-    use std::os::unix::ffi::OsStrExt;
-
     use serde::{Deserializer, Serializer};
-    use serde_bytes::{ByteBuf, Bytes};
+    use serde_bytes::ByteBuf;
 
     use super::*;
 
@@ -309,13 +341,51 @@ mod tests {
     }
 
     fn shipped(folder: &Path) -> Vec<String> {
-        let names = Program::at(folder)
-            .unwrap()
-            .files
-            .into_iter()
-            .filter_map(|(name, it)| it.has_travelled().then_some(name))
-            .filter(|name| !is_folder(name) && name != ORIGIN);
+        let program = Program::at(folder).unwrap();
+        let files =
+            program.files.iter().filter(|(name, it)| it.has_travelled() && !is_folder(name));
+        let names = files.filter_map(|it| it.0.strip_prefix(program.folder().unwrap()).ok());
         names.map(|name| name.display().to_string()).collect()
+    }
+
+    #[test]
+    fn a_folder_has_the_digest_that_it_had_at_the_top_of_its_copy() {
+        let folder = folder_with(&[("run.sh", "1"), ("data/a", "2"), (".git/b", "")]);
+        std::os::unix::fs::symlink("data/a", folder.path().join("link")).unwrap();
+        let start = Start::Command(vec!["sh".into()]);
+        let program = Program::at(folder.path()).unwrap().started_by(start.clone());
+        let mut at_top = Program::new(start.clone());
+        at_top.add_folder(folder.path()).unwrap();
+        let files = at_top.files.iter().filter(|it| !it.1.is_surrounding);
+        let files = Vec::from_iter(files.map(|(name, it)| (name.as_os_str().as_bytes(), it)));
+        let earlier = blake3::hash(&postcard::to_io(&(start, files), Vec::new()).unwrap());
+        assert_eq!(program.digest(false), earlier);
+    }
+
+    #[test]
+    fn a_files_digest_has_all_that_its_tasks_can_read() {
+        let files = [("prover.py", ""), ("problem.txt", "1"), ("run.log", "")];
+        let (folder, other) = (folder_with(&files), folder_with(&files));
+        let at = |it: &tempfile::TempDir| Program::at(&it.path().join("prover.py")).unwrap();
+        let first = at(&folder);
+        assert!(!first.has(&first.folder().unwrap().join("run.log")));
+        fs::write(folder.path().join("run.log"), "a line").unwrap();
+        assert_eq!(at(&folder).digest(false), first.digest(false));
+        assert_ne!(at(&other).digest(false), first.digest(false));
+        fs::write(folder.path().join("problem.txt"), "2").unwrap();
+        assert_ne!(at(&folder).digest(false), first.digest(false));
+    }
+
+    #[test]
+    fn a_jobs_own_backups_and_output_do_not_travel() {
+        let edition = "00000001-00000000000000ff-00000000000000ab";
+        let folder = folder_with(&[
+            ("run.sh", ""),
+            ("nohup.out", ""),
+            (&format!("backup/claims/{edition}"), ""),
+            ("law/claims/first", ""),
+        ]);
+        assert_eq!(shipped(folder.path()), ["law/claims/first", "run.sh"]);
     }
 
     #[test]
@@ -326,7 +396,9 @@ mod tests {
         let bytes = saved::encode(&Program::at(folder.path()).unwrap()).unwrap();
         saved::decode(&bytes).unwrap().0.unpack(there.path()).unwrap();
         for (name, names) in [("logs", 1), ("out/proofs", 0)] {
-            assert_eq!(fs::read_dir(there.path().join("files").join(name)).unwrap().count(), names);
+            let copy =
+                there.path().join("files").join(name_of(&folder.path().canonicalize().unwrap()));
+            assert_eq!(fs::read_dir(copy.join(name)).unwrap().count(), names);
         }
     }
 

@@ -1,5 +1,6 @@
 //! One run of a task: the prover speaks, and the worker does as it says.
 
+use std::cell::OnceCell;
 use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::fs::{self, Permissions};
@@ -12,13 +13,15 @@ use allback::{Context, DynamicTask, Mapped, Prioritized, TableBytes, TableRef};
 use ciborium::Value;
 use tempfile::TempDir;
 
+use crate::copy::Name;
 use crate::grace::Grace;
 use crate::mending::Lineage;
 use crate::message::{self, Child, Given, Message};
 use crate::output::{Body, Output};
 use crate::process::{Process, breach};
 use crate::python::starts::Starts;
-use crate::stand_in::StandIn;
+use crate::scratch::Scratch;
+use crate::stand_in::{self, StandIn};
 use crate::{Error, Killer, mending, own_folder, program};
 
 /// Runs a task in an idle prover, or else in one that it starts. `program` ends in the table that it came in, if any.
@@ -110,11 +113,8 @@ fn converse(
     let arguments = own_folder::put_in(&process.folder, &task.arguments);
     process.give_task(&[words.as_bytes(), &arguments], &|| grace.is_over(cx))?;
     let tables = task.tables.iter().cloned().chain(process.kept.drain(..)).map(Some).collect();
-    let mut talk =
-        Conversation { process, program, grace, tables, mapped: HashMap::new(), copies: None };
-    let result = talk.obey(cx, 0);
-    talk.process.keep_if_mapped(talk.mapped.into_values().filter_map(|(_, _, stand_in)| stand_in));
-    result
+    let (mapped, in_memory, copies) = Default::default();
+    Conversation { process, program, grace, tables, mapped, in_memory, copies }.obey(cx, 0)
 }
 
 struct Conversation<'a> {
@@ -124,9 +124,11 @@ struct Conversation<'a> {
     /// The prover names tables by their index here. One that it has dropped leaves a gap.
     tables: Vec<Option<TableRef>>,
     /// By the same index, each with the path that the prover was given. That lasts for as long as it is mapped.
-    mapped: HashMap<usize, (Mapped, PathBuf, Option<StandIn>)>,
+    mapped: HashMap<usize, (Mapped, PathBuf)>,
     /// Has files that stand in for the small tables which the worker does not keep as files. They have
     /// names, since there may be more of them than it can keep open.
+    in_memory: OnceCell<Option<Scratch>>,
+    /// Has those for which that has no room.
     copies: Option<TempDir>,
 }
 
@@ -238,7 +240,7 @@ impl Conversation<'_> {
 
     fn map(&mut self, cx: &mut Context, index: usize, table: &TableRef) -> Result<(), Error> {
         let path = match self.mapped.get(&index) {
-            Some((_, path, _)) => path.clone(),
+            Some((_, path)) => path.clone(),
             None => self.map_anew(cx, index, table)?,
         };
         let words = format!("file {} {} ", table.id(), table.len());
@@ -253,11 +255,12 @@ impl Conversation<'_> {
     ) -> Result<PathBuf, Error> {
         // The protocol cannot stop a task, so one that follows its table costs a new prover.
         let bytes = cx.map_or_leave(table, Some(self.process.start_took))?;
-        let (path, stand_in) = match bytes.path() {
-            Some(path) => (path, None),
+        let path = match bytes.path().or_else(|| self.copy_in_memory(index, &bytes)) {
+            Some(path) => path,
             None => {
                 // A program's folder is removed even if this worker is killed.
-                let beside_files = self.program.and(self.process.folder.parent());
+                let above = self.process.folder.ancestors().filter(|it| Name::at(it).is_some());
+                let beside_files = self.program.and(above.last());
                 let folder =
                     beside_files.map_or_else(|| self.process.temporary_folder(), PathBuf::from);
                 self.copy(index, &bytes, &folder).map_err(|cause| {
@@ -269,23 +272,24 @@ impl Conversation<'_> {
         let lent = &mut self.process.lent;
         let new = bytes.lent().filter(|new| lent.iter().all(|old| old.inode != new.inode));
         lent.extend(new);
-        self.mapped.insert(index, (bytes, path.clone(), stand_in));
+        self.mapped.insert(index, (bytes, path.clone()));
         Ok(path)
     }
 
     fn unmap(&mut self, index: usize) {
-        let Some((_, path, Some(stand_in))) = self.mapped.remove(&index) else { return };
-        // Otherwise it goes with its folder.
-        _ = fs::remove_file(path);
-        self.process.keep_if_mapped([stand_in]);
+        // Otherwise a stand-in goes with its folder.
+        if let Some((_, path)) = self.mapped.remove(&index).filter(|it| it.0.path().is_none()) {
+            _ = fs::remove_file(path);
+        }
     }
 
-    fn copy(
-        &mut self,
-        index: usize,
-        bytes: &[u8],
-        folder: &Path,
-    ) -> io::Result<(PathBuf, Option<StandIn>)> {
+    fn copy_in_memory(&self, index: usize, bytes: &[u8]) -> Option<PathBuf> {
+        let folder = self.in_memory.get_or_init(stand_in::folder_in_memory).as_ref()?;
+        let path = folder.path().join(index.to_string());
+        stand_in::write_in_memory(&path, bytes).ok().map(|()| path)
+    }
+
+    fn copy(&mut self, index: usize, bytes: &[u8], folder: &Path) -> io::Result<PathBuf> {
         let copies = match &self.copies {
             Some(copies) => copies,
             None => {
@@ -295,7 +299,8 @@ impl Conversation<'_> {
             }
         };
         let path = copies.path().join(index.to_string());
-        StandIn::write(&path, bytes).map(|it| (path, Some(it)))
+        self.process.stand_ins.push(StandIn::write(&path, bytes)?);
+        Ok(path)
     }
 
     fn put(

@@ -61,11 +61,12 @@ pub(crate) fn decode(bytes: &[u8]) -> Result<(Program, PathBuf), Error> {
             (program, copy::place().join(Name::of(bytes)))
         }
     };
-    let is_inside = |name: &PathBuf| name.components().all(|it| matches!(it, Component::Normal(_)));
+    let is_inside = |name: &Path| name.components().all(|it| matches!(it, Component::Normal(_)));
     let can_start = !matches!(&program.start, Start::Command(words) if words.is_empty());
     // The worker removes that folder in the end, so it must not be just any.
     let is_for_copies = folder.is_absolute() && Name::at(&folder).is_some();
-    let is_sound = can_start && is_for_copies && program.files.keys().all(is_inside);
+    let names = program.files.keys().map(PathBuf::as_path).chain(program.folder());
+    let is_sound = can_start && is_for_copies && { names }.all(is_inside);
     is_sound.then_some((program, folder)).ok_or(Error::NoProgram)
 }
 

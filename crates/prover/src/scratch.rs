@@ -10,6 +10,7 @@ use std::{io, process, thread};
 use parking_lot::Mutex;
 use rustix::fs::{StatVfsMountFlags, fstatvfs};
 
+use crate::claim;
 use crate::wire::WIRES;
 
 /// How the name of a folder begins in which a worker has unpacked a program.
@@ -46,6 +47,7 @@ impl Scratch {
             if !held.is_users() {
                 return Err(io::Error::other("another user of this machine has that folder"));
             }
+            claim::ensure_not_anothers(&held.lock)?;
             let is_filled = !is_new && fs::read_dir(path).is_ok_and(|mut it| it.next().is_some());
             if is_filled && held.lock.try_lock().is_ok() {
                 // Nobody has watched it meanwhile, and a crash of the machine may have emptied its files.
@@ -59,6 +61,15 @@ impl Scratch {
             }
         }
         Err(io::Error::other("another worker is slow to remove that folder"))
+    }
+
+    /// Keeps other machines away from it, for as long as this worker [renews](Scratch::renew_claims) that.
+    pub fn claim(&self) -> io::Result<()> {
+        claim::make(&self.0.lock)
+    }
+
+    pub fn renew_claims() {
+        of_worker().iter().for_each(|it| claim::renew(&it.lock));
     }
 
     pub fn path(&self) -> &Path {
@@ -135,7 +146,7 @@ impl Held {
     fn discard(&self) {
         let Ok(about) = self.lock.metadata() else { return };
         let aside = self.path.with_extension(about.ino().to_string());
-        if self.is_in_place() {
+        if self.is_in_place() && claim::ensure_not_anothers(&self.lock).is_ok() {
             let is_aside = fs::rename(&self.path, &aside).is_ok();
             _ = remove_all(if is_aside { &aside } else { &self.path });
         }
@@ -206,6 +217,26 @@ fn a_shared_folder_lasts_until_its_last_user_and_one_that_was_left_over_is_not_t
     assert!(path.join("whole").exists());
     drop(second);
     assert_eq!(fs::read_dir(place.path()).unwrap().count(), 0);
+}
+
+#[test]
+fn another_machines_folder_is_neither_used_nor_removed_until_its_claim_has_lapsed() {
+    let place = tempfile::tempdir().unwrap();
+    let path = place.path().join(FOLDER_PREFIX);
+    let (file, claim) = (path.join("file"), path.join(claim::NAME));
+    fs::create_dir_all(&file).unwrap();
+    std::os::unix::fs::symlink("another machine", &claim).unwrap();
+    let date = |when: &str| {
+        let mut touch = std::process::Command::new("touch");
+        assert!(touch.args(["-hd", when]).arg(&claim).status().unwrap().success());
+    };
+    date("1 hour");
+    File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    remove_unused(place.path(), Duration::ZERO);
+    assert!(Scratch::shared(&path).is_err() && file.exists());
+    date("1 hour ago");
+    Scratch::shared(&path).unwrap().claim().unwrap();
+    assert!(!file.exists());
 }
 
 #[test]

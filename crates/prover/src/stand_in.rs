@@ -1,18 +1,30 @@
 //! A file that stands in for a table which the worker's cache does not keep as one.
 //!
-//! It may lie on a disk, which could give other bytes each time that a page is read in. So it is locked in memory
+//! It lies in memory if it can. A disk could give other bytes each time that a page is read in, so there it is locked
 //! first, and then compared. That takes no descriptor.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use memmap2::Mmap;
 
-/// Keeps the file's pages in memory until it is dropped.
+use crate::copy::Name;
+use crate::scratch::Scratch;
+use crate::wire::{WIRES, is_in_memory};
+
+/// A new folder whose files need no lock.
+pub(crate) fn folder_in_memory() -> Option<Scratch> {
+    is_in_memory(WIRES).then(|| Scratch::shared(&Path::new(WIRES).join(Name::random())).ok())?
+}
+
+/// Writes one in that folder, unless it is full.
+pub(crate) fn write_in_memory(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    fs::write(path, bytes).inspect_err(|_| _ = fs::remove_file(path))
+}
+
+/// Keeps the pages of one on disk in memory until it is dropped.
 pub(crate) struct StandIn {
-    pub inode: u64,
     _locked: Mmap,
 }
 
@@ -31,7 +43,7 @@ impl StandIn {
         if *memory != *bytes {
             return Err(io::Error::other("the disk has changed a table"));
         }
-        Ok(StandIn { inode: file.metadata()?.ino(), _locked: memory })
+        Ok(StandIn { _locked: memory })
     }
 }
 

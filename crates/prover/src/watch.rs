@@ -44,6 +44,8 @@ const UNKNOWN: &str = "a file or folder";
 pub(crate) struct Watch {
     /// The folder that has the files.
     top: PathBuf,
+    /// Its inode.
+    top_inode: u64,
     /// What comes before a name in an error.
     origin: &'static Path,
     seen: Arc<Seen>,
@@ -82,8 +84,18 @@ impl Watch {
         watcher: Arc<Watcher>,
     ) -> io::Result<Watch> {
         let (seen, watches, links, wire, writes) = Default::default();
-        let mut watch =
-            Watch { top: top.into(), origin, seen, watcher, watches, links, wire, writes };
+        let top_inode = top.metadata().map_or(0, |it| it.ino());
+        let mut watch = Watch {
+            top: top.into(),
+            top_inode,
+            origin,
+            seen,
+            watcher,
+            watches,
+            links,
+            wire,
+            writes,
+        };
         // Other workers' drafts come and go in it.
         watch.add(folder, WatchFlags::MOVE_SELF, |_, _| {})?;
         let all = program.files.values().filter(|it| it.kind == Kind::FolderLeftBehind).count();
@@ -152,6 +164,14 @@ impl Watch {
         };
         if self.wire.as_ref().is_some_and(|wire| wire.catch_up(note_use).is_err()) {
             self.seen.note_damage(&format!("the job's link in {WIRES}"));
+        }
+    }
+
+    /// The kernel does not report it if another machine removes the copy, as it may once a [claim](crate::claim) has
+    /// lapsed. That begins with a new name.
+    fn look_for_removal(&self) {
+        if !self.top.symlink_metadata().is_ok_and(|it| it.ino() == self.top_inode) {
+            self.seen.note_damage(UNKNOWN);
         }
     }
 
@@ -365,6 +385,7 @@ impl Witness {
     /// Fails if there has been a use or a change. From then on it always does, since a process may remember what it saw.
     pub fn ensure_unmisled(&self) -> Result<(), Error> {
         self.watch.catch_up();
+        self.watch.look_for_removal();
         let seen = &self.watch.seen;
         match seen.damage.get() {
             Some(name) => Err(Error::Damaged(name.clone())),

@@ -50,11 +50,9 @@ impl Wire {
         if let Some(wire) = Wire::at(&wires_folder(WIRES, copy))? {
             return Ok(wire);
         }
-        let is_in_memory =
-            |place: &&str| rustix::fs::statfs(*place).is_ok_and(|it| it.f_type == TMPFS);
         let mut others = OTHER_WIRES
             .into_iter()
-            .filter(is_in_memory)
+            .filter(|it| is_in_memory(it))
             .inspect(|it| Scratch::remove_left_over(it.as_ref()));
         let no_times = || io::Error::other("that is mounted with noatime");
         let wire =
@@ -109,6 +107,10 @@ impl Wire {
 
 const NANOS: i64 = 1_000_000_000;
 const TMPFS: rustix::fs::FsWord = 0x0102_1994;
+
+pub(crate) fn is_in_memory(place: &str) -> bool {
+    rustix::fs::statfs(place).is_ok_and(|it| it.f_type == TMPFS)
+}
 
 fn open_link(link: &Path) -> io::Result<OwnedFd> {
     Ok(rustix::fs::open(link, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?)

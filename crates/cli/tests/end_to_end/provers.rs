@@ -417,9 +417,13 @@ while line := sys.stdin.readline():
 
 #[test]
 fn a_mapping_that_a_prover_has_kept_and_that_is_then_changed_misleads_no_later_run() {
+    change_what_is_kept_by(KEEPER);
+}
+
+fn change_what_is_kept_by(prover: &str) {
     let turn = Turn::take();
     let flags = "--workers 1 --banks 1 --slots 1 --memory-budget 0";
-    let up = up(&turn, flags, &["python3", "-c", KEEPER]);
+    let up = up(&turn, flags, &["python3", "-c", prover]);
     let client = up.client();
     let path: String = submit(&client, "read", "0").results().next().unwrap().unwrap();
     fs::set_permissions(&path, std::os::unix::fs::PermissionsExt::from_mode(0o600)).unwrap();
@@ -427,6 +431,34 @@ fn a_mapping_that_a_prover_has_kept_and_that_is_then_changed_misleads_no_later_r
     let file = fs::File::options().write(true).open(path).unwrap();
     std::os::unix::fs::FileExt::write_all_at(&file, b"y", 0).unwrap();
     assert_eq!(done(&submit(&client, "read", "0")).counters["wrong"], 0);
+}
+
+/// The same, but the mapping is in a child that a second thread has started.
+const KEEPER_BY_THREAD: &str = r#"
+import subprocess, sys
+from concurrent.futures import ThreadPoolExecutor
+SOLVER = """
+import mmap, os, sys
+kept = mmap.mmap(file := os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)
+for _ in sys.stdin: print(int(kept[0] != ord("x")), f"/proc/{os.getpid()}/fd/{file}", flush=True)
+"""
+print("allback 2 read", flush=True)
+pool, solver = ThreadPoolExecutor(1), None
+for line in sys.stdin:
+    id = line.split()[1]
+    if not solver:
+        print(f"{id} put 2000000", "x" * 2000000, sep="\n", end="", flush=True)
+        print(f"{id} map {sys.stdin.readline().split()[1]}", flush=True)
+        words = [sys.executable, "-c", SOLVER, sys.stdin.readline().split()[3]]
+        solver = pool.submit(subprocess.Popen, words, stdin=-1, stdout=-1, text=True).result()
+    print(file=solver.stdin, flush=True)
+    wrong, path = solver.stdout.readline().split()
+    print(f"{id} add wrong {wrong}", f'{id} emit : "{path}"', f"{id} done", sep="\n", flush=True)
+"#;
+
+#[test]
+fn a_changed_mapping_in_the_child_of_a_provers_second_thread_misleads_no_later_run() {
+    change_what_is_kept_by(KEEPER_BY_THREAD);
 }
 
 /// It says `done` twice for its first task, the second time once it is told to. `$1` is a folder for its notes.
