@@ -10,7 +10,7 @@ import os
 import re
 import stat
 import subprocess
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -74,13 +74,6 @@ def follow_links_in_commands() -> None:
         return usual_system(command)
 
     subprocess.Popen.__init__, os.system = start, system  # type: ignore[method-assign]
-
-
-def files_in(folder: str) -> Iterator[str]:
-    """Those that have travelled, at any depth."""
-    for entry in [*os.scandir(folder)]:
-        if not entry.is_symlink() and not is_absent(entry.path):
-            yield from files_in(entry.path) if entry.is_dir() else [entry.path]
 
 
 def has(copy: str, name: Path) -> bool:

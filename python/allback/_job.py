@@ -5,7 +5,6 @@ from __future__ import annotations
 import json
 import os
 import pickle
-import re
 import sys
 import traceback
 from collections.abc import Sequence
@@ -42,7 +41,6 @@ LAUNCH_VARIABLE = "ALLBACK_PYTHON_LAUNCH"
 # Raise it when a plan gains something. Plans are stored data: each of these formats must stay readable, and the
 # digests in it must come out the same. `tests/test_golden.py` has a job of each release.
 FORMAT, READABLE = 8, (2, 3, 4, 5, 6, 7, 8)
-DEFINES_A_TASK = re.compile(rb"^[ \t]*@(allback\.)?(task|setup)\b", re.MULTILINE)
 
 # Why the job could not be loaded. Each task fails with it, and so is tried on other workers.
 failure: str | None = None
@@ -111,7 +109,7 @@ def restart(words: list[str]) -> NoReturn:
 
 
 def load(folder: str, *modules: str) -> list[tuple[str, str]]:
-    """Gives the types of the job's tasks. Only a program that is named by its file has `modules`."""
+    """Gives the types of the job's tasks. A program that was named by its file or folder has `modules`."""
     global failure, may_be_escaped
     _modules.is_shipped = True
     _poison.part_from_parent()
@@ -216,19 +214,13 @@ def _load_program(copy: str, modules: list[str]) -> None:
     _enter(copy, folder, [folder])
     if folder:
         _paths.make_equal()
-        _modules.name_of_file = {} if modules else None
+        _modules.name_of_file = {} if "".join(modules).endswith(".py") else None
     else:
         origin = copy
         with suppress(FileNotFoundError):
             origin = os.fsdecode(Path(copy, _paths.ORIGIN).read_bytes())
             _reading.is_trusting = not origin.endswith("/")
     sys.path.insert(0, os.getcwd())
-    if not modules:
-        sources = (Path(it) for it in _copy.files_in(".") if it.endswith(".py"))
-        files = (it for it in sources if DEFINES_A_TASK.search(it.read_bytes()))
-        modules = sorted(
-            ".".join(it.with_suffix("").parts).removesuffix(".__init__") for it in files
-        )
     _prepare_for_children(_modules.load(modules, _modules.Finder(copy, origin)))
     _program.set_up(copy)
     if not TASKS:

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import ast
 import bisect
 import hashlib
 import importlib.util
@@ -11,7 +10,6 @@ import os
 import pickle
 import sys
 import zipfile
-from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from itertools import chain
@@ -83,7 +81,7 @@ def gather(
     task: Task[...],
     given: Arguments | None,
     folder: StrPath | None,
-    data: Sequence[StrPath],
+    data: Sequence[str],
     may_repeat: bool,
 ) -> tuple[_native.Program, bytes]:
     """The program, and a digest by which a repeated `submit` is known. A running job's arguments are not `given`."""
@@ -93,9 +91,8 @@ def gather(
     imports = Imports.here(modules_with_tasks())
     imports.as_main = True
     program, start = _native.Program(), os.getcwd()
-    for path in map(os.path.abspath, data):
-        for it in _with_target(path):
-            program.add(it, _place(it))
+    for path in data:
+        program.add(path)
     if folder is not None:
         module = imports.script if task._module == "__main__" else task._module
         if isinstance(file := imports.files.get(module), str):
@@ -105,7 +102,7 @@ def gather(
         _add(program, [file] if isinstance(file, str) else file)
     program.settle_links()
     if folder is not None:
-        program.lay_over(os.path.join(folder, ""), _place(start))
+        program.lay_over(os.path.join(folder, ""), start)
 
     files = program.digest(True)
     clean, packages = _clean.of(
@@ -209,18 +206,16 @@ def _likely_used(imports: Imports, task: Task[...], given: Arguments | None) -> 
 
 def _may_be_given(variables: Variables) -> list[object]:
     """The user's classes and functions, but for functions that are only ever called. Those may use a secret."""
-    uses, calls = Counter[str](), Counter[str]()
-    for _, text in _assignments.texts(variables.imports):
-        with suppress(SyntaxError, ValueError, RecursionError):
-            for node in ast.walk(ast.parse(text)):
-                match node:
-                    case ast.Name(name) | ast.Attribute(attr=name):
-                        uses[name] += 1
-                    case ast.Call(ast.Name(name) | ast.Attribute(attr=name)):
-                        calls[name] += 1
-                    case ast.FunctionDef(name, decorator_list=[_, *_]):
-                        uses[name] += 1
-    only_called = {name for name in calls if calls[name] == uses[name]}
+    uses = [
+        it for _, text in _assignments.texts(variables.imports) for it in _assignments.uses(text)
+    ]
+    only_called = {it.last for it in uses if it.kind == "call"}
+    for use in uses:
+        names = [use.name, *(name for _, name in use.steps)]
+        only_called -= {
+            *names[: -1 if use.kind == "call" else None],
+            *use.owners * use.is_decorated,
+        }
     return [
         it.value
         for it in variables.all.values()
@@ -249,22 +244,18 @@ def _outside(imports: Imports, words: set[str]) -> list[object]:
 
 def _add(program: _native.Program, paths: Iterable[str]) -> None:
     """Each folder, and each file with the folder that it is in."""
-    for path in (it for given in paths for it in _with_target(given)):
+    # What a link leads to must travel, for it to stay one.
+    for path in (it for at in paths for it in [os.path.realpath(at)] * os.path.islink(at) + [at]):
         # It may lie in a zip file.
         while not os.path.exists(path):
             path = os.path.dirname(path)
         if os.path.isfile(path):
-            program.add(path, _place(path))
+            program.add(path)
             if not path.endswith((".py", ".so")) and zipfile.is_zipfile(path):
-                program.blank(_place(path), _secrets_in(path))
+                program.blank(path, _secrets_in(path))
             path = os.path.dirname(path)
         if path not in _packages.COMMANDS:
-            program.add_surroundings(path, _place(path))
-
-
-def _with_target(path: str) -> list[str]:
-    """What a link leads to must travel, for it to stay one."""
-    return [os.path.realpath(path), path] if os.path.islink(path) else [path]
+            program.add_surroundings(path)
 
 
 def _secrets_in(package: str) -> list[tuple[int, int]]:
@@ -279,8 +270,3 @@ def _secrets_in(package: str) -> list[tuple[int, int]]:
             if is_hidden or (is_data and _native.is_private_key(archive.read(member))):
                 ranges.append((start, starts[bisect.bisect_right(starts, start)]))
     return ranges
-
-
-def _place(path: str) -> str:
-    """The copy has each file under its whole path, so that relative paths lead where they did."""
-    return path.lstrip("/")

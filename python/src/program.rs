@@ -3,14 +3,14 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use allback_prover::{Error, Start};
+use allback_prover::{Error, Start, name_of};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 
 use crate::error::{AllbackError, raise};
 use crate::exit;
 
-/// Its methods are those of [`allback_prover::Program`].
+/// Its methods are those of [`allback_prover::Program`]. It has each file under its whole path.
 #[pyclass(frozen, from_py_object, module = "allback._native")]
 #[derive(Clone)]
 pub(crate) struct Program(pub Arc<Mutex<allback_prover::Program>>);
@@ -36,24 +36,25 @@ impl Program {
         self.0.lock().add_file(name, bytes.into());
     }
 
-    fn add(&self, py: Python, path: PathBuf, name: PathBuf) -> PyResult<()> {
-        exit::detach(py, || self.0.lock().add(&path, &name)).map_err(refuse)
+    fn add(&self, py: Python, path: PathBuf) -> PyResult<()> {
+        exit::detach(py, || self.0.lock().add_in_place(&path)).map_err(refuse)
     }
 
-    fn add_surroundings(&self, py: Python, folder: PathBuf, name: PathBuf) -> PyResult<()> {
-        exit::detach(py, || self.0.lock().add_surroundings(&folder, &name)).map_err(refuse)
+    fn add_surroundings(&self, py: Python, folder: PathBuf) -> PyResult<()> {
+        exit::detach(py, || self.0.lock().add_surroundings(&folder, name_of(&folder)))
+            .map_err(refuse)
     }
 
     fn settle_links(&self, py: Python) -> PyResult<()> {
         exit::detach(py, || self.0.lock().settle_links()).map_err(refuse)
     }
 
-    fn lay_over(&self, py: Python, folder: PathBuf, name: PathBuf) -> PyResult<()> {
-        exit::detach(py, || self.0.lock().lay_over(&folder, &name)).map_err(refuse)
+    fn lay_over(&self, py: Python, folder: PathBuf, start: PathBuf) -> PyResult<()> {
+        exit::detach(py, || self.0.lock().lay_over(&folder, name_of(&start))).map_err(refuse)
     }
 
-    fn blank(&self, name: PathBuf, ranges: Vec<(usize, usize)>) {
-        ranges.into_iter().for_each(|(start, end)| self.0.lock().blank(&name, start..end));
+    fn blank(&self, path: PathBuf, ranges: Vec<(usize, usize)>) {
+        ranges.into_iter().for_each(|(start, end)| self.0.lock().blank(name_of(&path), start..end));
     }
 
     fn outline_around(&self, py: Python, start: PathBuf) -> PyResult<()> {

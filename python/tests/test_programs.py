@@ -86,7 +86,7 @@ def test_a_script_may_be_its_own_program_and_gets_its_own_classes(bare):
 
 
 def test_its_identity_is_that_of_its_files_and_arguments():
-    code = "import allback; print(allback.Program('src/prover.py', {})._gather([])[0].digest(True))"
+    code = "import allback; print(allback.Program('src/prover.py', {})._gather([])[1].hex())"
     first, again, other = (output("-c", code.format(it)) for it in ("{*'abc'}", "{*'cba'}", "9"))
     put({"src/axioms.txt": ""})
     assert first == again and len({first, other, output("-c", code.format(9))}) == 3
@@ -244,7 +244,10 @@ def test_a_prover_does_not_take_a_folder_above_its_own_for_missing(bare):
     script = "echo allback 2 look; while read -r _ n _; do ls ../data >&2; echo $n done; done"
     put({"src/run.sh": script, "data/a.cnf": ""})
     output(
-        "-m", "allback", *["submit", "above", "look", "--program", "src", "--", "sh", "run.sh"], env=join_env(bare)
+        "-m",
+        "allback",
+        *["submit", "above", "look", "--program", "src", "--", "sh", "run.sh"],
+        env=join_env(bare),
     )
     with pytest.raises(allback.JobFailed, match="data has not travelled"):
         bare.job("above").wait()

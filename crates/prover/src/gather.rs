@@ -38,6 +38,12 @@ impl Program {
         }
     }
 
+    /// The same under its whole `path`. What a link leads to travels too, so that it stays one.
+    #[doc(hidden)]
+    pub fn add_in_place(&mut self, path: &Path) -> Result<(), Error> {
+        with_target(path).iter().try_for_each(|it| self.add(it, name_of(it)))
+    }
+
     /// Adds a folder as [`Program::add`] does, to one of that name which is there already. Its files win.
     pub fn lay_over(&mut self, folder: &Path, name: &Path) -> Result<(), Error> {
         let mut upper = Program { bytes: self.bytes, ..Program::new(self.start.clone()) };
@@ -194,6 +200,11 @@ impl Program {
         }
         let kind = if is_executable(&metadata) { Kind::Executable } else { Kind::Plain };
         let bytes = fs::read(path).map_err(unreadable(path))?;
+        if bytes.starts_with(b"SQLite format 3\0") && has_a_log(path) {
+            // In a read-only copy it can be opened only as immutable, and SQLite then ignores the log.
+            let why = "its latest commits are in its `-wal` file: close it, or run `PRAGMA wal_checkpoint(TRUNCATE)`";
+            return Err(unreadable(path)(io::Error::other(why)));
+        }
         // Code may have a key for its tests, and no job can do without its code.
         let is_key = is_private_key(&bytes) && !is_code(path) && !bytes.starts_with(b"#!");
         // To leave out an archive would take the user's other files along.
@@ -236,8 +247,15 @@ impl Program {
 }
 
 /// That of an absolute path, in a program with whole paths.
-pub(crate) fn name_of(path: &Path) -> &Path {
+#[doc(hidden)]
+pub fn name_of(path: &Path) -> &Path {
     path.strip_prefix("/").unwrap_or(path)
+}
+
+/// What it leads to, if it is a link, and then itself.
+fn with_target(path: &Path) -> Vec<PathBuf> {
+    let target = path.canonicalize().ok().filter(|_| path.is_symlink());
+    target.into_iter().chain([path.into()]).collect()
 }
 
 /// An absolute path in which only the last step may be a link.
@@ -329,6 +347,12 @@ fn is_cluster(folder: &Path) -> bool {
     let layout = fs::read(folder.join("layout.json")).unwrap_or_default();
     serde_json::from_slice::<serde_json::Value>(&layout)
         .is_ok_and(|it| ["tls", "banks", "workers"].iter().all(|key| it.get(key).is_some()))
+}
+
+fn has_a_log(database: &Path) -> bool {
+    let mut log = database.canonicalize().unwrap_or_default().into_os_string();
+    log.push("-wal");
+    fs::metadata(log).is_ok_and(|it| it.len() > 0)
 }
 
 /// Whether it has the copy of a job, which may be the very job whose submission is being repeated.

@@ -288,7 +288,7 @@ impl Host {
         };
         let has_clients_keys = program.files.contains_key(Path::new(program::CLIENTS_KEYS));
         let starts = Starts::at_once(if is_own { self.most_starting } else { u32::MAX });
-        match program.start {
+        match program.start.clone() {
             Start::Command(words) => {
                 let is_shipped = words[0].contains('/');
                 command.extend(words.into_iter().map(Into::into));
@@ -296,7 +296,10 @@ impl Host {
                     command[0] = start.join(&command[0]).into();
                 }
             }
-            Start::Python(modules) => {
+            Start::Python(mut modules) => {
+                if modules.is_empty() && !is_clients {
+                    modules = program.modules_with_tasks();
+                }
                 command.push("python".into());
                 command.extend(modules.into_iter().map(Into::into));
             }

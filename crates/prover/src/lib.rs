@@ -76,6 +76,7 @@ use allback::{Context, DynamicTask, Worker, WorkerOptions};
 
 #[doc(hidden)]
 pub use self::copy::Trial;
+pub use self::gather::name_of;
 use self::host::Host;
 #[doc(hidden)]
 pub use self::pem::is_private_key;

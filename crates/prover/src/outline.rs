@@ -9,10 +9,10 @@ use std::fs;
 use std::mem::take;
 use std::path::{Path, PathBuf};
 
-use crate::Error;
 use crate::gather::{is_executable, is_hidden, is_home, list, may_travel};
 use crate::program::{File, Kind, Program};
 use crate::watch::is_placeholder;
+use crate::{Error, FOLDER_PREFIX};
 
 /// The most ordinary names in folders that stay behind. Each costs a worker about 25 µs for each job.
 pub(crate) const MAX_NAMES: usize = 50_000;
@@ -132,6 +132,10 @@ impl Program {
 
     /// Describes a file, or does as [`Program::add_names`].
     fn outline_one(&mut self, path: &Path, name: &Path, most: usize) -> usize {
+        // To look into another job's copy would count as that job's use of its placeholders.
+        if path.file_name().is_some_and(|it| it.to_string_lossy().starts_with(FOLDER_PREFIX)) {
+            return 0;
+        }
         match path.metadata() {
             // The user may have named it since it was left behind.
             _ if self.has(name) => {}

@@ -33,11 +33,11 @@ use crate::pipeline::Pipeline;
 use crate::python::parent::Parent;
 use crate::python::serve::Link;
 use crate::python::wire::GREETING;
-use crate::scratch::Scratch;
 use crate::stand_in::StandIn;
 use crate::stderr::Stderr;
+use crate::temporary::Temporary;
 use crate::watch::{Watch, Witness};
-use crate::{Error, Killer, family, temporary};
+use crate::{Error, Killer, family};
 
 /// How often a task that waits on its prover looks whether it is still wanted.
 const POLL: Duration = Duration::from_millis(100);
@@ -111,7 +111,7 @@ pub(crate) struct Process {
     /// Where its relative paths start.
     pub folder: PathBuf,
     /// Its `$TMPDIR`.
-    temporary: Option<Scratch>,
+    temporary: Option<Temporary>,
     witness: Option<Witness>,
     /// Whether it has said anything about its task.
     pub has_spoken: bool,
@@ -367,8 +367,8 @@ impl Process {
         let (mut stderr, their_stderr) = Stderr::listen().map_err(cannot)?;
         let streams = [their_input.into(), their_output.into(), their_stderr.into()];
         let witness = launch.watch.as_ref().map(Witness::from_now_on);
-        let temporary = temporary::folder();
-        let child = start(streams, temporary.as_ref().map(Scratch::path), &mut stderr)?;
+        let temporary = Temporary::new();
+        let child = start(streams, temporary.as_ref().map(Temporary::path), &mut stderr)?;
         let (output, looked_at) = (BufReader::new(output), Instant::now());
         Ok(Process {
             child,

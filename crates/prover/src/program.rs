@@ -1,6 +1,6 @@
 //! A program that travels with its job, as its submitter sees it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -140,10 +140,7 @@ impl Program {
         let folder = file.parent().unwrap_or(&file);
         let mut program = Program::running_in(folder, vec![name.into()]);
         program.add(&file, name_of(&file))?;
-        for path in data {
-            let path = with_real_folder(path)?;
-            program.add(&path, name_of(&path))?;
-        }
+        data.iter().try_for_each(|it| program.add_in_place(&with_real_folder(it)?))?;
         program.add_surroundings(folder, name_of(folder))?;
         program.count_surroundings();
         program.outline_around(folder).map(|()| program)
@@ -242,6 +239,22 @@ impl Program {
     /// The name of its [`FOLDER`].
     pub(crate) fn folder(&self) -> Option<&Path> {
         Some(name_of(OsStr::from_bytes(&self.files.get(Path::new(FOLDER))?.bytes).as_ref()))
+    }
+
+    /// The modules in its folder that define a task or a set-up.
+    pub(crate) fn modules_with_tasks(&self) -> Vec<String> {
+        let is_mark = |line: &str| {
+            let mut words =
+                line.trim_start().split(|it: char| !it.is_alphanumeric() && !"@._".contains(it));
+            matches!(words.next(), Some("@task" | "@allback.task" | "@setup" | "@allback.setup"))
+        };
+        let module = |(name, file): (&PathBuf, &File)| {
+            let name = name.strip_prefix(self.folder().unwrap_or("".as_ref())).ok()?;
+            let name = name.to_str()?.strip_suffix(".py")?.replace('/', ".");
+            let is_wanted = String::from_utf8_lossy(&file.bytes).lines().any(is_mark);
+            is_wanted.then(|| name.strip_suffix(".__init__").unwrap_or(&name).to_owned())
+        };
+        Vec::from_iter(BTreeSet::from_iter(self.files.iter().filter_map(module)))
     }
 
     /// Whether it has each file under the submitter's whole path.
@@ -374,6 +387,28 @@ mod tests {
         assert_ne!(at(&other).digest(false), first.digest(false));
         fs::write(folder.path().join("problem.txt"), "2").unwrap();
         assert_ne!(at(&folder).digest(false), first.digest(false));
+    }
+
+    #[test]
+    fn a_database_does_not_travel_while_its_log_has_commits() {
+        let database = "SQLite format 3\0";
+        let folder = folder_with(&[("a.py", ""), ("db", database), ("db-wal", "a commit")]);
+        let file = folder.path().join("a.py");
+        let program = Program::at(&file).unwrap();
+        assert!(!program.has(&program.folder().unwrap().join("db")));
+        let named = Program::at_with(&file, &[folder.path().join("db")]);
+        assert!(named.is_err_and(|it| it.to_string().contains("wal_checkpoint")));
+        fs::write(folder.path().join("db-wal"), "").unwrap();
+        assert_eq!(shipped(folder.path()), ["a.py", "db", "db-wal"]);
+    }
+
+    #[test]
+    fn nothing_in_another_jobs_copy_is_outlined() {
+        let copy = format!("{}1/entrance/a", crate::FOLDER_PREFIX);
+        let top = folder_with(&[("project/a.py", ""), ("other/b", ""), (&copy, "")]);
+        let program = Program::at(&top.path().join("project")).unwrap();
+        let has = |end: &str| program.files.keys().any(|it| it.ends_with(end));
+        assert!(has("other/b") && !has("entrance"));
     }
 
     #[test]

@@ -9,16 +9,52 @@ use std::{env, fs};
 use crate::copy;
 use crate::scratch::{self, Scratch};
 
-/// A name is short, since the path of a socket in the folder must fit in 107 bytes.
+/// The path of a socket has 107 bytes, of which Python's `multiprocessing` takes 32. So a name is short.
+const MOST_PATH_BYTES: usize = 75;
 const PREFIX: &str = "ab~";
 const LETTERS: usize = 7;
 
-/// There is none if no place can be written to. Most provers need none, so they start all the same.
-pub(crate) fn folder() -> Option<Scratch> {
-    places().into_iter().filter(|it| it.is_dir()).find_map(|place| {
-        let path = std::iter::repeat_with(|| place.join(name())).find(|it| !it.exists())?;
-        Scratch::shared(&path).ok()
-    })
+/// Dropping it removes the files.
+pub(crate) struct Temporary {
+    path: PathBuf,
+    /// Has a link by which `path` leads to the folder, if the folder's own leaves no room for a socket.
+    _shortcut: Option<Scratch>,
+    _folder: Scratch,
+}
+
+impl Temporary {
+    /// There is none if no place can be written to. Most provers need none, so they start all the same.
+    pub fn new() -> Option<Temporary> {
+        let folder = places().iter().find_map(|it| folder_in(it))?;
+        let (path, _shortcut) = shortcut_to(folder.path()).unzip();
+        Some(Temporary {
+            path: path.unwrap_or_else(|| folder.path().into()),
+            _shortcut,
+            _folder: folder,
+        })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+}
+
+fn folder_in(place: &Path) -> Option<Scratch> {
+    let path = std::iter::repeat_with(|| place.join(name())).find(|it| !it.exists())?;
+    place.is_dir().then(|| Scratch::shared(&path).ok())?
+}
+
+/// The files stay on the disk that the operator has chosen. The link leads to the place above the `folder`, since
+/// tools such as `find` do not follow one at the end of a path.
+fn shortcut_to(folder: &Path) -> Option<(PathBuf, Scratch)> {
+    let fits = |path: &Path| path.as_os_str().len() <= MOST_PATH_BYTES;
+    if fits(folder) {
+        return None;
+    }
+    let holder = folder_in(&copy::place())?;
+    let link = holder.path().join("t");
+    std::os::unix::fs::symlink(folder.parent()?, &link).ok()?;
+    Some((link.join(folder.file_name()?), holder)).filter(|(path, _)| fits(path))
 }
 
 /// Removes those of workers that were killed, or have restarted.
