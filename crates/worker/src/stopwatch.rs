@@ -36,9 +36,25 @@ enum Timed {
     /// Its limit is over when the stopwatch shows `until`.
     Limited { until: Duration, instead: Call },
     /// It waits for the runtime, which does not count toward its limit.
-    Held { left: Duration, instead: Call },
+    Held { left: Duration, instead: Call, by: Holds },
     /// It has been of no use since the stopwatch showed this.
     Abandoned(Duration),
+}
+
+/// Why a run's clock stands still.
+#[derive(Clone, Copy)]
+pub(crate) enum Hold {
+    /// It waits in a call. Such waits nest, and each ends once.
+    Wait,
+    /// Memory is short. Each reading says so again, and one release ends that.
+    Memory,
+}
+
+/// All that holds a run. Its clock goes on only when none is left.
+#[derive(Default, PartialEq)]
+struct Holds {
+    waits: u32,
+    is_for_memory: bool,
 }
 
 impl Stopwatch {
@@ -50,17 +66,29 @@ impl Stopwatch {
     }
 
     /// Stops counting toward a run's limit, until [`Stopwatch::resume`].
-    pub fn hold(&mut self, at: usize, now: Time) {
+    pub fn hold(&mut self, at: usize, hold: Hold, now: Time) {
         self.look(now);
         if let Some(Timed::Limited { until, instead }) = self.runs.get(&at) {
             let (left, instead) = (until.saturating_sub(self.awake), instead.clone());
-            self.runs.insert(at, Timed::Held { left, instead });
+            self.runs.insert(at, Timed::Held { left, instead, by: Holds::default() });
+        }
+        if let Some(Timed::Held { by, .. }) = self.runs.get_mut(&at) {
+            match hold {
+                Hold::Wait => by.waits += 1,
+                Hold::Memory => by.is_for_memory = true,
+            }
         }
     }
 
-    pub fn resume(&mut self, at: usize, now: Time) {
-        if let Some(Timed::Held { left, instead }) = self.runs.get(&at) {
-            self.limit(at, *left, instead.clone(), now);
+    pub fn resume(&mut self, at: usize, hold: Hold, now: Time) {
+        let Some(Timed::Held { left, instead, by }) = self.runs.get_mut(&at) else { return };
+        match hold {
+            Hold::Wait => by.waits = by.waits.saturating_sub(1),
+            Hold::Memory => by.is_for_memory = false,
+        }
+        if *by == Holds::default() {
+            let (left, instead) = (*left, instead.clone());
+            self.limit(at, left, instead, now);
         }
     }
 
@@ -152,7 +180,32 @@ impl Stopwatch {
 
 #[cfg(test)]
 mod tests {
+    use allback_protocol::kind::Kind;
+    use allback_protocol::task::{Label, Place};
+    use allback_protocol::{BankId, JobId};
+
     use super::*;
+
+    #[test]
+    fn a_limit_stands_still_until_the_last_of_its_holds_has_ended() {
+        use Hold::{Memory, Wait};
+        for [first, last] in [[Memory, Wait], [Wait, Memory], [Wait, Wait]] {
+            let (label, place) =
+                (Label::first(JobId::new(BankId::FIRST, 0), Kind(0)), Place::Anywhere);
+            let (mark, tables, payload) = Default::default();
+            let mut stopwatch = Stopwatch::default();
+            let is_overdue_in_2_s =
+                |it: &mut Stopwatch| (0..80).any(|_| !it.overdue(it.poll_timeout()).is_empty());
+            let instead = Call { label, mark, place, tables, payload };
+            stopwatch.limit(0, Duration::from_secs(1), instead, Time::ZERO);
+            stopwatch.hold(0, first, Time::ZERO);
+            stopwatch.hold(0, last, Time::ZERO);
+            stopwatch.resume(0, first, Time::ZERO);
+            assert!(!is_overdue_in_2_s(&mut stopwatch));
+            stopwatch.resume(0, last, stopwatch.looked_at);
+            assert!(is_overdue_in_2_s(&mut stopwatch));
+        }
+    }
 
     #[test]
     fn a_busy_worker_is_more_patient_with_a_stuck_run_but_not_without_end() {

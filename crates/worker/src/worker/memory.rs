@@ -8,6 +8,7 @@ use allback_protocol::task::Place;
 use allback_sched::memory::{Cause, Finding, Ledger, Orders, Reading, RunId};
 
 use super::{Stage, Worker};
+use crate::stopwatch::Hold;
 use crate::tasks::{State, Step};
 use crate::{Call, Run};
 
@@ -55,8 +56,11 @@ impl<'a> RunMemory<'a> {
         let orders = self.worker.tasks.read_memory(reading, now);
         // A run gets its time, so a hold must not count toward its limit.
         let released = were_held.into_iter().filter(|&at| orders.hold.iter().all(|it| it.at != at));
-        released.for_each(|at| self.worker.tasks.stopwatch.resume(at, now));
-        orders.hold.iter().for_each(|run| self.worker.tasks.stopwatch.hold(run.at, now));
+        released.for_each(|at| self.worker.tasks.stopwatch.resume(at, Hold::Memory, now));
+        orders
+            .hold
+            .iter()
+            .for_each(|run| self.worker.tasks.stopwatch.hold(run.at, Hold::Memory, now));
         if let Some(RunId { at, .. }) = orders.stop
             && let Some(finding) = self.worker.tasks.memory.finding(at)
         {

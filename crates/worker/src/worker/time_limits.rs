@@ -10,6 +10,7 @@ use allback_protocol::task::Label;
 
 use super::{Stage, Worker};
 
+use crate::stopwatch::Hold;
 use crate::{Call, Run};
 
 /// The time limits of a worker's runs.
@@ -63,12 +64,12 @@ impl TimeLimits<'_> {
 
     /// The time until [`TimeLimits::resume_limit`] does not count toward the limit of `run`.
     pub fn hold_limit(&mut self, run: &Run, now: Time) {
-        self.worker.tasks.stopwatch.hold(run.0, now);
+        self.worker.tasks.stopwatch.hold(run.0, Hold::Wait, now);
     }
 
     /// Undoes [`TimeLimits::hold_limit`].
     pub fn resume_limit(&mut self, run: &Run, now: Time) {
-        self.worker.tasks.stopwatch.resume(run.0, now);
+        self.worker.tasks.stopwatch.resume(run.0, Hold::Wait, now);
     }
 
     /// What was given to [`TimeLimits::limit`], while that stands.
