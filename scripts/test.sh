@@ -10,9 +10,10 @@ cargo fmt --version &>/dev/null || step rustup component add rustfmt
 cargo clippy --version &>/dev/null || step rustup component add clippy
 
 # The status page is tested in a browser, and the docs' commands and systemd units as they are.
+# A test has no network from which it could install anything.
 missing=()
-for pair in chromedriver:chromium-driver curl:curl git:git ip:iproute2 jq:jq mkfs.ext4:e2fsprogs script:bsdutils \
-    systemd-analyze:systemd xz:xz-utils; do
+for pair in chromedriver:chromium-driver curl:curl git:git ip:iproute2 jq:jq mkfs.ext4:e2fsprogs nft:nftables script:bsdutils \
+    systemd-analyze:systemd xz:xz-utils munged:munge sbatch:slurm-client slurmctld:slurmctld slurmd:slurmd; do
     PATH=$PATH:/usr/sbin:/sbin command -v "${pair%:*}" >/dev/null || missing+=("${pair#*:}")
 done
 python3 -c 'import ensurepip' 2>/dev/null || missing+=(python3-venv)
@@ -63,22 +64,23 @@ lints() {
         step scripts/package.sh
 }
 
-python_tests() {
-    step nice python/wheel.sh || return
-    step env ALLBACK_WHEEL="$(echo "$PWD"/python/dist/*.whl)" python/test.sh --junit-xml "$logs/python.xml"
+wheel() {
+    step python/wheel.sh && step python/install.sh "$(echo "$PWD"/python/dist/*.whl)"
 }
 
-# First comes all that has no deadline, side by side. See journal/tests-time.md.
+# First comes all that has no deadline, side by side. The long, narrow steps are the least nice. See journal/tests-time.md.
 beside lints
-[ -z "$has_python" ] || beside python_tests
+[ -z "$has_python" ] || { beside wheel && wheel=$!; }
 step scripts/s3-server.sh || true
 step build || finish "$@"
 beside step rust_tests pure 19
 beside step rust_tests processes 0
 beside step nice cargo test --locked --workspace --doc
+if [ -n "$has_python" ] && wait "$wheel"; then
+    beside step env ALLBACK_WHEEL="$(echo "$PWD"/python/dist/*.whl)" python/test.sh --junit-xml "$logs/python.xml"
+    beside step known/run
+fi
 
 alone step rust_tests timed 0
 alone step check/quick.sh
-# These write gigabytes, behind which another test's sync would wait for many seconds.
-[ -z "$has_python" ] || alone step known/run
 finish "$@"

@@ -14,15 +14,9 @@ fail() {
 
 PATH=$PATH:/usr/sbin:/sbin
 ((EUID == 0)) || fail "slurmd needs root."
-is_installed() { for tool in munged mungekey slurmctld slurmd sbatch; do command -v $tool >/dev/null || return 1; done; }
-if ! is_installed; then
-    packages=(slurmctld slurmd slurm-client munge)
-    command -v apt-get >/dev/null || fail "install these, as Debian names them: ${packages[*]}"
-    {
-        flock 9 && apt-get update -qq &&
-            DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "${packages[@]}"
-    } 9>/var/lock/allback-slurm >&2 || fail "apt-get could not install ${packages[*]}."
-fi
+for tool in munged mungekey slurmctld slurmd sbatch; do
+    command -v $tool >/dev/null || fail "install these, as Debian names them: slurmctld slurmd slurm-client munge"
+done
 
 # Short, since it holds sockets.
 dir=$(mktemp -d /tmp/allback-slurm.XXXXXX)
