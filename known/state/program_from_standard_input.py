@@ -19,6 +19,8 @@ write(
     """,
 )
 line = f"{sys.executable} {'main.py' if CONTROL else '- <../main.py'}"
-said = subprocess.run(line, shell=True, cwd=TOP / "project", stdout=subprocess.PIPE, text=True)
+said = subprocess.run(
+    line, shell=True, cwd=TOP / "project", stdout=subprocess.PIPE, text=True, check=False
+)
 print(said.stdout)
 sys.exit({"done": 0, "failed": 1}.get(said.stdout.strip(), 2))
