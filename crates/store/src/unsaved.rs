@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::OnceCell;
 
+use crate::cache::count_private;
 use crate::manifest::{CHUNK_BYTES, Manifest};
 use crate::node::StoreState;
 use crate::peers::Exchange;
@@ -40,6 +41,8 @@ struct Served {
     manifest: OnceCell<Arc<Manifest>>,
     readers: AtomicU64,
     _counted: Counted,
+    /// The task has let go of them, so they are no part of its memory.
+    _private: Counted,
 }
 
 /// The unsaved tables that a node serves.
@@ -52,7 +55,9 @@ impl Unsaved {
             true => node.cache.count_spool(bytes.len()),
             false => node.cache.count_put(bytes.len()),
         };
-        Unsaved(Arc::new(Served { bytes, manifest: OnceCell::new(), readers: 0.into(), _counted }))
+        let _private = count_private(bytes.in_memory().map_or(0, |_| bytes.len()));
+        let (manifest, readers) = Default::default();
+        Unsaved(Arc::new(Served { bytes, manifest, readers, _counted, _private }))
     }
 
     /// Its bytes, to save them.

@@ -34,9 +34,14 @@ use crate::manifest::{CHUNK_BYTES, Manifest};
 
 static PRIVATE_BYTES: LazyLock<Arc<AtomicU64>> = LazyLock::new(Arc::default);
 
-/// How much of this process's own memory holds copies of tables.
+/// How much of this process's own memory holds tables: cached copies, and those that wait for their save.
 pub fn private_bytes() -> u64 {
     PRIVATE_BYTES.load(Relaxed)
+}
+
+/// Adds to that, until the result is dropped.
+pub(crate) fn count_private(bytes: u64) -> Counted {
+    Counted::new(&PRIVATE_BYTES, bytes)
 }
 
 pub(super) enum Backing {

@@ -45,6 +45,7 @@ use tokio::time::{sleep, timeout};
 pub use self::copy::Counted;
 pub(crate) use self::copy::{Cached, Filler, Setback, Span};
 use self::copy::{Charge, DISK_PATIENCE, on_disk};
+pub(crate) use self::files::count_private;
 pub use self::files::private_bytes;
 use self::files::{Backing, Overflow};
 use self::index::{CacheIndex, uptime};
