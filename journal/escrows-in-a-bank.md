@@ -14,7 +14,7 @@ channels, recounts and the audit needed no new case, and a task has grown by one
 
 The other way was a third [holding](holdings.md) beside job and scope. A void would then give back its queued members
 unread. But every queue would be sorted by escrow as it is by scope, and a search has hundreds of escrows a second. Voids are rare,
-so their queued members are simply dropped as they come up: a worker is told with the delivery, and hands them back.
+so their queued members were simply dropped as they came up. That was a wrong guess, since some never come up: they are now [sifted out](bugs/void-members-needed-a-worker.md).
 
 The price is that a void member may wait in a queue for long. Three things had to allow for that:
 

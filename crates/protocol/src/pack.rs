@@ -148,6 +148,25 @@ impl<T: Serialize + DeserializeOwned> Pile<T> {
         self.top().pop_front()
     }
 
+    /// Takes out some of the values that are `unwanted`, and says how many it has looked at.
+    ///
+    /// If none is loose it reads the top pack, whose other values go to the bottom. So further calls find them all.
+    pub fn sift(&mut self, unwanted: impl Fn(&T) -> bool) -> (Vec<T>, usize) {
+        let loose = self.loose.len();
+        if self.loose.iter().any(&unwanted) {
+            let (taken, kept): (Vec<T>, Vec<T>) = self.loose.drain(..).partition(unwanted);
+            self.loose = kept.into();
+            return (taken, loose);
+        }
+        let Some(pack) = self.packs.pop() else { return (Vec::new(), loose) };
+        let (taken, kept): (Vec<T>, Vec<T>) = pack.copies().partition(unwanted);
+        self.packed -= taken.len();
+        if !kept.is_empty() {
+            self.packs.insert(0, kept.into_iter().collect());
+        }
+        (taken, loose + pack.len())
+    }
+
     /// What `look` sees in one of the values.
     pub fn example<R>(&self, look: impl FnOnce(&T) -> R) -> Option<R> {
         match self.loose.back() {

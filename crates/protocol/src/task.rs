@@ -5,6 +5,7 @@ use smallvec::SmallVec;
 
 use crate::bound::Bound;
 pub use crate::counters::{Counter, Counters};
+use crate::escrow::Enclosure;
 use crate::goal::GoalKey;
 pub use crate::kind::Kind;
 use crate::mark::Mark;
@@ -25,9 +26,9 @@ pub struct Label {
     /// The innermost [escrow](crate::escrow) that it is in, if any. Only a bank changes that.
     #[serde(default)]
     pub escrow: Option<EscrowId>,
-    /// Whether its scope was opened inside that escrow.
-    #[serde(default)]
-    pub has_own_scope: bool,
+    /// How it is in that escrow.
+    #[serde(default, alias = "has_own_scope")]
+    pub enclosure: Enclosure,
     /// Its type.
     pub kind: Kind,
     /// How many ancestors it has.
@@ -92,7 +93,7 @@ impl Label {
             job,
             scope: None,
             escrow: None,
-            has_own_scope: false,
+            enclosure: Enclosure::NONE,
             kind,
             depth: 0,
             priority: 0,
@@ -116,7 +117,7 @@ impl Label {
     /// Where its results and marks go. A scope inside its escrow need not wait for that.
     #[inline]
     pub fn route_of_results(&self) -> Route {
-        (self.recipient(), self.escrow.filter(|_| !self.has_own_scope))
+        (self.recipient(), self.escrow.filter(|_| !self.enclosure.has_own_scope()))
     }
 
     /// The account that gets the task's results: its scope, or else its job.
@@ -219,12 +220,14 @@ pub struct Members {
     pub sticky: Option<StickyKey>,
     /// If so, they are in a new [escrow](crate::escrow) instead, and the task before them is its understudy.
     pub is_escrow: bool,
+    /// What that escrow counts for, toward the bound on those that are nested.
+    pub weight: u8,
 }
 
 impl Members {
     /// So many, whose marks have yet to be added up.
     pub const fn new(count: u32) -> Members {
-        Members { count, marks: Mark::ZERO, sticky: None, is_escrow: false }
+        Members { count, marks: Mark::ZERO, sticky: None, is_escrow: false, weight: 0 }
     }
 }
 
@@ -241,19 +244,21 @@ impl<'de> Deserialize<'de> for Members {
                 sticky: Option<StickyKey>,
                 #[serde(default)]
                 is_escrow: bool,
+                #[serde(default)]
+                weight: u8,
             },
         }
 
-        let (count, marks, sticky, is_escrow) = match from.is_human_readable() {
+        let (count, marks, sticky, is_escrow, weight) = match from.is_human_readable() {
             false => Deserialize::deserialize(from)?,
             true => match Stored::deserialize(from)? {
-                Stored::Count(count) => (count, Mark::ZERO, None, false),
-                Stored::Fields { count, marks, sticky, is_escrow } => {
-                    (count, marks, sticky, is_escrow)
+                Stored::Count(count) => (count, Mark::ZERO, None, false, 0),
+                Stored::Fields { count, marks, sticky, is_escrow, weight } => {
+                    (count, marks, sticky, is_escrow, weight)
                 }
             },
         };
-        Ok(Members { count, marks, sticky, is_escrow })
+        Ok(Members { count, marks, sticky, is_escrow, weight })
     }
 }
 

@@ -26,6 +26,12 @@ pub struct WindowNews {
     /// The rest wait at the bank, where they can go to disk.
     #[serde(default)]
     pub waiting_bytes: Option<usize>,
+    /// Whether the bank's open escrows take too much of its memory, so that no put may return early.
+    #[serde(default)]
+    pub puts_wait: bool,
+    /// How often the bank has heard that a job has gone back to a backup. Some table was lost each time, which a task may have kept.
+    #[serde(default)]
+    pub rewinds: u64,
 }
 
 /// What a pause means for the runs that have begun. None of them is stopped.

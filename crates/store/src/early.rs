@@ -16,6 +16,8 @@ const WORD_INTERVAL: Duration = Duration::from_millis(500);
 pub enum SaveNews {
     /// Its copies are on record.
     Saved,
+    /// So they are, but no live worker has one.
+    Missing,
     /// This worker has its bytes, and is saving them.
     UnderWay(WorkerId),
     /// Its putter has given up, or has long been silent.
@@ -59,6 +61,7 @@ impl Store {
     ) -> Result<SaveNews, StoreError> {
         let pick = move |answer| {
             let news = match answer {
+                Answer::Sources { sources, .. } if sources.is_empty() => SaveNews::Missing,
                 Answer::Sources { .. } => SaveNews::Saved,
                 Answer::Unsaved { putter, .. } => SaveNews::UnderWay(putter),
                 Answer::Forsaken | Answer::GivenUp => SaveNews::Forsaken,

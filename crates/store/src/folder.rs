@@ -46,6 +46,8 @@ pub(crate) struct Folder {
     root: PathBuf,
     tables: PathBuf,
     budget: u64,
+    /// The most that it could hold: its budget, or its file system's size.
+    pub size: u64,
     /// The size of each copy that has a file of its own. Never locked during a system call.
     saved: Mutex<FxHashMap<TableId, u64>>,
     saved_bytes: AtomicU64,
@@ -419,6 +421,7 @@ impl Folder {
             File::open(&tables)?.sync_all()?;
         }
         File::create(root.join(format!("disk-{id}.v{VERSION}")))?;
+        let space = rustix::fs::statvfs(root)?;
         let folder = Folder {
             id,
             drive,
@@ -426,6 +429,7 @@ impl Folder {
             root: root.into(),
             tables,
             budget,
+            size: budget.min(space.f_blocks.saturating_mul(space.f_frsize)),
             saved_bytes: saved.values().sum::<u64>().into(),
             saved: Mutex::new(saved),
             unsaved_bytes: 0.into(),

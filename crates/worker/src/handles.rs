@@ -167,6 +167,7 @@ impl Handle {
     }
 
     /// Whether it may be of an early put whose save has not ended. It may then be lost with its putter.
+    /// After a rewind, any table is doubtful again.
     #[inline]
     pub fn is_doubtful(&self) -> bool {
         self.0.doubt.load(Relaxed) == DOUBTFUL
@@ -262,6 +263,12 @@ impl Tables {
             loose: FxHashMap::default(),
             unsaved_tables: UnsavedTables::default(),
         }
+    }
+
+    /// Some saved table was lost. So a run that uses one which its task did not come with must first ask whether it is that one.
+    pub fn doubt_all(&self) {
+        let saved = self.handles.values().filter(|it| !it.may_be_unsaved());
+        saved.for_each(|handle| handle.0.doubt.store(DOUBTFUL, Relaxed));
     }
 
     /// A handle to a saved table of which the bank has just set a share aside for this worker.

@@ -29,6 +29,8 @@ pub(crate) struct Lifecycle {
     stage: Stage,
     is_moving: bool,
     is_dismissed: bool,
+    /// Whether its drain waits only for its saves, and not for its runs.
+    is_hurried: bool,
     /// How long the next try to relocate may take. None if it must stay at its bank.
     patience: Option<Duration>,
     /// The bank that it was sent to, and when it gives that up.
@@ -63,6 +65,16 @@ impl Lifecycle {
     pub fn dismiss(&mut self) {
         self.is_dismissed = true;
         self.advance(Stage::Draining);
+    }
+
+    /// Drains without waiting for runs, unless it is draining for good already.
+    pub fn hurry(&mut self) {
+        self.is_hurried |= self.stage < Stage::Draining;
+        self.advance(Stage::Draining);
+    }
+
+    pub fn is_hurried(&self) -> bool {
+        self.is_hurried
     }
 
     pub fn must_leave(&self) -> bool {

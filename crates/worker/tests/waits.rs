@@ -168,6 +168,8 @@ fn a_seated_run_that_sends_ahead_is_unseated_but_only_while_its_window_is_shut()
         paused: Vec::new(),
         crowded: Vec::new(),
         waiting_bytes: None,
+        puts_wait: false,
+        rewinds: 0,
     }));
     assert!(story.is_unseated_within(4, &run));
     let mut events = std::iter::from_fn(|| story.worker.poll_event());
@@ -281,6 +283,8 @@ fn a_run_whose_results_get_its_window_shut_waits_on_but_is_not_unseated() {
             paused: Vec::new(),
             crowded: Vec::new(),
             waiting_bytes: None,
+            puts_wait: false,
+            rewinds: 0,
         }));
         let (position, pace_us, idle, room, replies) = Default::default();
         story.tell(&FromBank::Receipt { seq: 1, position, pace_us, idle, room, replies });
@@ -341,6 +345,8 @@ fn results_that_have_not_set_out_go_back_to_their_run_when_their_home_becomes_fu
         paused: Vec::new(),
         crowded: Vec::new(),
         waiting_bytes: None,
+        puts_wait: false,
+        rewinds: 0,
     }));
     assert!(!story.is_unseated_within(1, &run));
     let answer = std::iter::from_fn(|| story.worker.poll_event()).last();

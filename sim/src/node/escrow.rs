@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use allback_protocol::TableId;
 use allback_protocol::task::Label;
-use allback_worker::{Call, Effects, Emitted, Handle, IN_SLOT_PATIENCE, Outcome, Run, Worker};
+use allback_worker::{
+    Call, Effects, Emitted, FULL_LINE, Handle, IN_SLOT_PATIENCE, Outcome, Run, Worker,
+};
 
 use super::early::{EarlySave, News, Stage};
 use super::thread::Stop;
@@ -186,7 +188,10 @@ impl Doubter<'_> {
         if !tables.is_empty() && !self.doubts(|it| it.is_final) && !tables.iter().any(is_given_up) {
             let (shared, unsaved) = (&self.node.shared, tables.iter().map(Handle::table).collect());
             let mark = shared.draw_mark();
-            if self.with_own_run(|it, run| it.escrows().open(run, effects, unsaved, mark)) {
+            // Some tables are so large that a few fill a line.
+            let weight = if mark.0 % 8 == 0 { FULL_LINE / 2 } else { 1 };
+            if self.with_own_run(|it, run| it.escrows().open(run, effects, (unsaved, weight), mark))
+            {
                 shared.trace(format_args!("m{} ends a run in an escrow", self.node.machine));
                 shared.last_putter.set(Some(self.node.machine));
                 shared.checker().report.nested_escrows += u64::from(self.label.escrow.is_some());
@@ -257,7 +262,7 @@ impl Doubter<'_> {
                     Some(News::Saved) => table.end_doubt(),
                     // The next run would find the reference again. A new identity has none of this one's.
                     Some(_) => {
-                        node.state().worker.departure().leave();
+                        node.state().worker.departure().leave_after_saves();
                         node.state().wants_driver = true;
                         node.shared.checker().report.forsaken_tables += 1;
                         return false;

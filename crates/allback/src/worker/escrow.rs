@@ -10,7 +10,9 @@ use std::sync::Arc;
 use allback_protocol::TableId;
 use allback_protocol::mark::Mark;
 use allback_store::SaveNews;
-use allback_worker::{Emitted, Handle, Handles, IN_SLOT_PATIENCE, Outcome, WaitsFor, Worker};
+use allback_worker::{
+    Emitted, Handle, Handles, IN_SLOT_PATIENCE, Outcome, WaitsFor, Worker, escrow_weight,
+};
 
 use super::context::Context;
 use crate::Error;
@@ -161,6 +163,12 @@ impl Context {
         if fits { Ok(()) } else { self.forgo_escrow() }
     }
 
+    /// Whether it may be in an escrow that is not firm, so that calls which cannot be undone may wait.
+    #[doc(hidden)]
+    pub fn is_in_escrow(&self) -> bool {
+        self.label.escrow.is_some()
+    }
+
     pub(super) fn result_bytes(&self) -> usize {
         self.effects.emitted.iter().map(Emitted::bytes).sum()
     }
@@ -180,7 +188,9 @@ impl Context {
         let is_given_up = |it| self.doubts.save_of(it).is_some_and(EarlySave::is_given_up);
         if !self.doubts.is_final && !tables.iter().any(is_given_up) {
             let (mut effects, mark) = (std::mem::take(&mut self.effects), Mark(fastrand::u32(..)));
-            let unsaved = tables.iter().map(Handle::table).collect();
+            let bytes = tables.iter().filter_map(|it| Some(self.doubts.save_of(it)?.len)).sum();
+            let weight = escrow_weight(bytes, self.identity.store.disk_bytes());
+            let unsaved = (tables.iter().map(Handle::table).collect(), weight);
             let is_open = self.with_own_run(|worker, run, _| {
                 worker.escrows().open(run, &mut effects, unsaved, mark)
             });
@@ -245,22 +255,23 @@ pub(super) fn resolve(
     doubt: Doubt,
     is_wanted: &dyn Fn() -> bool,
 ) -> Result<(), Error> {
+    let is_input = matches!(doubt, Doubt::Input);
     let is_enough: fn(SaveNews) -> bool = match doubt {
         _ if !table.is_doubtful() => return Ok(()),
         Doubt::Own(save) => {
             node.await_early_save(save, is_wanted)?;
             return if table.is_doubtful() { Err(Error::Cancelled) } else { Ok(()) };
         }
-        Doubt::Input => |news| news == SaveNews::Saved,
+        Doubt::Input => |news| matches!(news, SaveNews::Saved | SaveNews::Missing),
         Doubt::Kept => |news| !matches!(news, SaveNews::UnderWay(_)),
     };
-    if node.await_save_news(table.table(), is_enough, is_wanted)? == SaveNews::Saved {
+    if node.await_save_news(table.table(), is_enough, is_wanted)? == SaveNews::Saved || is_input {
         table.end_doubt();
         return Ok(());
     }
     // The next run would find the reference again. A new identity has none of this one's.
-    tracing::warn!("a task has kept table {}, which was lost before it was saved", table.table());
-    node.with(|state, _| state.worker.departure().leave());
+    tracing::warn!("a task has kept table {}, which is lost", table.table());
+    node.with(|state, _| state.worker.departure().leave_after_saves());
     node.stir();
     Err(Error::Cancelled)
 }

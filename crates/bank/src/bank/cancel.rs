@@ -3,14 +3,13 @@
 use allback_credit::Share;
 use allback_protocol::status::Verdict;
 use allback_protocol::task::Place;
-use allback_protocol::{AccountId, JobId, ScopeId, TaskId, WorkerId};
+use allback_protocol::{AccountId, EscrowId, JobId, ScopeId, TaskId, WorkerId};
 
 use super::Bank;
 use super::channel::Item;
 use super::child_batch::ChildBatch;
 use super::continuations::SCOPE_UNITS;
 use super::deferred::Budget;
-use super::escrows::Subject;
 use super::holdings::TaskHoldings;
 use super::opening::Opening;
 use super::task::Task;
@@ -46,7 +45,7 @@ impl Bank {
     /// Drops the account's tasks that come from now on. Workers drop theirs when told.
     pub(super) fn handle_cancel(&mut self, account: AccountId) {
         self.cancelled.add(account);
-        self.escrows.note_change(Subject::Account(account));
+        self.escrows.note_cancelled(account);
         self.loads.end(account);
         self.shared.end(&mut self.parts, account);
     }
@@ -166,7 +165,8 @@ impl Bank {
     }
 }
 
-/// Gives back the credit of what waits here for cancelled accounts. The tasks themselves become scrap.
+/// Gives back the credit of what waits here for cancelled accounts. The tasks of jobs and scopes become scrap, and
+/// those of escrows are sifted out.
 ///
 /// A task that is handed out before its turn comes is given back by its worker.
 pub(super) fn sweep(bank: &mut Bank, budget: &mut Budget) {
@@ -176,6 +176,7 @@ pub(super) fn sweep(bank: &mut Bank, budget: &mut Budget) {
         // These come first, so that the verdict need not wait for their scopes to close.
         bank.drop_continuations(account, budget);
         bank.parts.cancel(account, budget, &mut bank.ledger, &mut bank.deferred);
+        drop_void_members(bank, account, budget);
         if budget.is_spent() {
             bank.cancelled.sweep_again(account);
         }
@@ -186,6 +187,19 @@ pub(super) fn sweep(bank: &mut Bank, budget: &mut Budget) {
             bank.cancelled.swept_channels();
         }
         unsent.into_iter().for_each(|task| bank.drop_task(task));
+    }
+}
+
+/// If some of `budget` is left afterwards, no queue has a member of `escrow`.
+fn drop_void_members(bank: &mut Bank, escrow: EscrowId, budget: &mut Budget) {
+    while !budget.is_spent()
+        && let Some(void) = bank.parts.take_void(escrow, |it| bank.cancelled.contains(&it), budget)
+    {
+        budget.spend(1, 0);
+        for task in void {
+            budget.spend(1 + task.tables.len() / SHARES_PER_UNIT, task.payload.len());
+            bank.drop_task(task);
+        }
     }
 }
 

@@ -56,6 +56,11 @@ impl Cancelled {
         }
     }
 
+    /// An older release left the members of void escrows in the queues.
+    pub(super) fn sweep_those(&mut self, has_members: impl Fn(AccountId) -> bool) {
+        self.unswept.extend(self.accounts.iter().filter(|&&it| has_members(it)));
+    }
+
     pub(super) fn needs_sweeping(&self) -> bool {
         !self.unswept.is_empty() || self.has_members
     }

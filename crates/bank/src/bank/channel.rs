@@ -104,6 +104,10 @@ pub(super) enum Item {
     Firm(EscrowId),
     /// To its home: make the escrow void, unless it has a fate.
     Doom(EscrowId),
+    /// From its home: drop the escrow's tasks, but let their reports through. [`Item::Forget`] follows.
+    Curtail(EscrowId),
+    /// From its home: some job has gone back to a backup.
+    Rewound,
 }
 
 impl Item {
@@ -168,7 +172,7 @@ impl Item {
             Item::Spread(..) | Item::Suspension(..) | Item::Deleted(_) | Item::Forgotten(_) => {
                 Vec::new()
             }
-            Item::Cost(..) | Item::Unfinished(_) => Vec::new(),
+            Item::Cost(..) | Item::Unfinished(_) | Item::Curtail(_) | Item::Rewound => Vec::new(),
             Item::Settings(..) | Item::Firm(_) | Item::Doom(_) => Vec::new(),
             Item::Cancel(_) | Item::Forget(_) | Item::Windows(_) | Item::Embargo(_) => Vec::new(),
         }

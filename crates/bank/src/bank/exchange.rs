@@ -31,7 +31,9 @@ impl Bank {
                 !self.scopes.contains(it) || self.audiences.is_every_bank(it, &self.directory)
             };
             for &job in self.cancelled.accounts().iter().filter(is_home).filter(is_for_all) {
-                self.channels.with(bank).push(Lane::Credit, &Item::Cancel(job));
+                let news =
+                    if self.escrows.is_curtailed(job) { Item::Curtail } else { Item::Cancel };
+                self.channels.with(bank).push(Lane::Credit, &news(job));
             }
             for escrow in self.escrows.own_firm() {
                 self.channels.with(bank).push(Lane::Credit, &Item::Firm(escrow));
@@ -99,6 +101,8 @@ impl Bank {
             Item::TaskReport(report) => self.send_home(*report),
             Item::Return(credit) if self.ledger.expects(&credit) => self.ledger.accept(credit),
             Item::Cancel(account) => self.handle_cancel(account),
+            Item::Curtail(escrow) => super::escrows::note_curtailed(self, escrow),
+            Item::Rewound => self.windows.note_rewind(),
             Item::Spread(scope, bank) => self.audiences.add(
                 scope,
                 bank,

@@ -9,7 +9,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use allback_credit::Ledger;
 use allback_protocol::settings::Stake;
 use allback_protocol::task::Label;
-use allback_protocol::{AccountId, BankId, JobId, ScopeId};
+use allback_protocol::{AccountId, BankId, EscrowId, JobId, ScopeId};
 use serde::{Deserialize, Serialize};
 
 use super::child_batch::ChildBatch;
@@ -17,7 +17,7 @@ use super::deferred::{Budget, DeferredWork};
 use super::early_results::EarlyResults;
 use super::goals::JobGoals;
 use super::holdings::Waiting;
-use super::levels::{Members, MembersOf};
+use super::levels::{EscrowMembers, Members, MembersOf};
 use super::ready_queue::{ReadyQueue, Rosters};
 use super::scopes::JobScopes;
 use super::scrap::Scrap;
@@ -44,6 +44,7 @@ pub(crate) struct JobParts {
     // These only sum up the parts' queues. `change_queue` and `cancel_job` keep them right.
     pub(super) rosters: Rosters,
     members: Members,
+    escrow_members: EscrowMembers,
     /// The queues that have tasks on disk.
     spilled: BTreeSet<(JobId, ReadyQueue)>,
     /// The memory that the tasks in queues take.
@@ -230,6 +231,7 @@ impl JobParts {
         self.by_job.len()
             + self.lists.len()
             + self.members.len()
+            + self.escrow_members.len()
             + self.spilled.len()
             + self.still.len()
             + self.fixed.len()
@@ -247,7 +249,8 @@ impl JobParts {
         let tasks = self.by_job.entry(job).or_default().queues.entry(queue).or_default();
         let (len, bytes, was_spilled) =
             (tasks.len(), tasks.levels().bytes(), tasks.spill().is_some());
-        let result = change(tasks, &mut self.members.of(job, queue));
+        let (scopes, escrows) = (&mut self.members, &mut self.escrow_members);
+        let result = change(tasks, &mut MembersOf { scopes, escrows, job, queue });
         self.rosters.note(queue, job, len, tasks.len());
         self.queued_bytes = self.queued_bytes + tasks.levels().bytes() - bytes;
         match (was_spilled, tasks.spill().is_some()) {
@@ -277,6 +280,53 @@ impl JobParts {
         self.cancel_scope(account, budget, ledger);
     }
 
+    /// Takes some members of a void `escrow` out of the queues, with those of other void ones beside them. Gives nothing
+    /// once no queue has any.
+    pub(super) fn take_void(
+        &mut self,
+        escrow: EscrowId,
+        is_void: impl Fn(EscrowId) -> bool,
+        budget: &mut Budget,
+    ) -> Option<Vec<Task>> {
+        if let Some((job, queue, level)) = self.escrow_members.first(escrow) {
+            return Some(self.change_queue(job, queue, |tasks, members| {
+                // The queue of a cancelled job has become scrap.
+                if !tasks.levels().has(level) {
+                    members.remove_escrow(escrow, level);
+                }
+                tasks.sift_level(level, is_void, budget, members)
+            }));
+        }
+        let (job, queue) = self.spill_with_members(escrow)?;
+        Some(
+            self.change_queue(job, queue, |it, members| {
+                it.sift_disk(escrow, is_void, budget, members)
+            }),
+        )
+    }
+
+    /// Whether [`JobParts::take_void`] would have anything to look at.
+    pub(super) fn may_have_members(&self, escrow: EscrowId) -> bool {
+        self.escrow_members.first(escrow).is_some() || self.spill_with_members(escrow).is_some()
+    }
+
+    fn spill_with_members(&self, escrow: EscrowId) -> Option<(JobId, ReadyQueue)> {
+        self.spilled.iter().copied().find(|&(job, queue)| {
+            let spill = self.get(job).and_then(|part| part.queue(queue)?.spill());
+            spill.is_some_and(|it| it.may_have_members(escrow))
+        })
+    }
+
+    /// See [`Levels::recount`](super::levels::Levels::recount).
+    pub(super) fn recount(&mut self) {
+        let (scopes, escrows) = (&mut self.members, &mut self.escrow_members);
+        for (&job, part) in &mut self.by_job {
+            for (&queue, tasks) in &mut part.queues {
+                tasks.recount(&mut MembersOf { scopes, escrows, job, queue });
+            }
+        }
+    }
+
     /// Whether cancellations have left work for [`JobParts::tidy_disk`].
     pub(super) fn has_untidy_disk(&self, is_moving: impl Fn(ReadyQueue) -> bool) -> bool {
         self.untidy(is_moving).next().is_some()
@@ -299,7 +349,7 @@ impl JobParts {
     }
 
     pub(super) fn pop_scrap(&mut self) -> Option<Waiting> {
-        self.scrap.pop(&mut self.members)
+        self.scrap.pop(&mut self.members, &mut self.escrow_members)
     }
 
     /// Forgets the parts that this entry has emptied.

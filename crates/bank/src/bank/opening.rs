@@ -15,6 +15,9 @@ pub(super) struct Opening {
     /// The escrow whose members are being placed. A run opens only one, and those scopes are inside it.
     #[serde(default)]
     escrow: Option<(Share, u32)>,
+    /// That of its members.
+    #[serde(default)]
+    line_weight: u8,
 }
 
 impl Opening {
@@ -33,9 +36,15 @@ impl Opening {
     }
 
     /// The same for an escrow. Its understudy was the first child of its run, so all that an earlier run opened is full.
-    pub fn begin_escrow(&mut self, escrow: Share, job: JobId, members: u32, ledger: &mut Ledger) {
+    pub fn begin_escrow(
+        &mut self,
+        (escrow, line_weight): (Share, u8),
+        job: JobId,
+        members: u32,
+        ledger: &mut Ledger,
+    ) {
         self.end(ledger);
-        self.job = Some(job);
+        (self.job, self.line_weight) = (Some(job), line_weight);
         if members == 0 { ledger.give_back(escrow) } else { self.escrow = Some((escrow, members)) }
     }
 
@@ -69,6 +78,7 @@ impl Opening {
         }
         if let Some((escrow, members)) = &mut self.escrow {
             let left = task.enter_escrow(ledger.split_among(escrow, members.saturating_add(1)));
+            task.line_weight = self.line_weight;
             *members -= 1;
             let full = self.escrow.take_if(|(_, members)| *members == 0).map(|(share, _)| share);
             left.into_iter().chain(full).for_each(|share| ledger.give_back(share));

@@ -26,13 +26,29 @@ impl Rig {
         (0..accounts).map(|_| self.bank.ledger.open()).collect()
     }
 
-    fn push(&mut self, (priority, depth): Rank, scope: Option<&mut Share>, tables: &mut [Share]) {
+    fn push(&mut self, rank: Rank, scope: Option<&mut Share>, tables: &mut [Share]) {
+        let task = self.task(rank, scope, tables);
+        self.bank.queues.push(&mut self.bank.parts, task);
+    }
+
+    fn push_member(&mut self, rank: Rank, escrow: &mut Share, tables: &mut [Share]) {
+        let mut task = self.task(rank, None, tables);
+        _ = task.enter_escrow(self.bank.ledger.split(escrow));
+        self.bank.queues.push(&mut self.bank.parts, task);
+    }
+
+    fn task(
+        &mut self,
+        (priority, depth): Rank,
+        scope: Option<&mut Share>,
+        tables: &mut [Share],
+    ) -> Task {
         let (ledger, born) = (&mut self.bank.ledger, WorkerId { bank: BankId::FIRST, serial: 0 });
         let tables = tables.iter_mut().map(|table| ledger.split(table)).collect();
         let first = Task::first(ledger.split(&mut self.job), Kind(8), tables, &[7; 20], born);
         let mut task = Task { priority, depth, ..first };
         _ = scope.map(|scope| task.enter_scope(ledger.split(scope)));
-        self.bank.queues.push(&mut self.bank.parts, task);
+        task
     }
 
     /// Ends the next task, and gives its rank.
@@ -262,4 +278,29 @@ fn runs_that_are_mostly_read_do_not_keep_their_disk() {
         rig.recall_worn();
     }
     assert!(rig.bank.blob_bytes() < before / 20, "{} of {before}", rig.bank.blob_bytes());
+}
+
+#[test]
+fn the_members_of_a_void_escrow_are_sifted_out_of_packs_and_blobs_and_all_others_stay() {
+    for is_on_disk in [false, true] {
+        let (mut rng, mut rig, mut ranks) = (fastrand::Rng::with_seed(1), Rig::new(64), Vec::new());
+        let (mut escrows, mut tables) = (rig.open(3), rig.open(1));
+        for n in 0..60_000 {
+            // The void one's members lie deep beneath the others.
+            let (rank, escrow) = ((0, rng.u32(..2)), rng.usize(usize::from(n > 20_000)..4));
+            match escrows.get_mut(escrow) {
+                Some(escrow) => rig.push_member(rank, escrow, &mut tables),
+                None => rig.push(rank, None, &mut tables),
+            }
+            ranks.extend((escrow != 0).then_some(rank));
+            if is_on_disk && n % 7000 == 0 {
+                rig.spill(20_000);
+            }
+        }
+        rig.bank.handle_cancel(escrows[0].account());
+        rig.bank.apply(&[]);
+        rig.restart();
+        rig.catch_up();
+        rig.finish(ranks, escrows.into_iter().chain(tables).collect());
+    }
 }

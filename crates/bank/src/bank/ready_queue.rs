@@ -143,7 +143,7 @@ impl ReadyQueue {
     /// Adds children that all have this label, without unpacking them.
     pub(super) fn push_children(self, parts: &mut JobParts, label: &Label, children: ChildBatch) {
         parts.change_queue(label.job, self, |it, members| {
-            it.push_children(level(label), children, members)
+            it.push_children((level(label), label.escrow), children, members)
         });
     }
 

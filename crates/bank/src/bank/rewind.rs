@@ -222,6 +222,7 @@ pub(super) fn cast(bank: &mut Bank, understudy: JobId, leading: JobId) {
 pub(super) fn take_over(bank: &mut Bank, id: JobId) {
     if let Some(Role::Understudy(old)) = bank.jobs.get(id).map(Job::role) {
         bank.jobs.swap(old, id);
+        crate::bank::windows::announce_rewind(bank);
         bank.loads.release_hold(old);
         bank.end_early(old, Verdict::Cancelled);
         forget_if_unseen(bank, old);

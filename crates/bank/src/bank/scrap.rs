@@ -8,7 +8,7 @@ use allback_protocol::JobId;
 use serde::{Deserialize, Serialize};
 
 use super::holdings::Waiting;
-use super::levels::{Levels, Members, Stack};
+use super::levels::{EscrowMembers, Levels, Members, MembersOf, Stack};
 use super::ready_queue::ReadyQueue;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -43,10 +43,10 @@ impl Scrap {
         self.queues.extend(levels.best().is_some().then_some((job, queue, levels)));
     }
 
-    pub fn pop(&mut self, members: &mut Members) -> Option<Waiting> {
+    pub fn pop(&mut self, scopes: &mut Members, escrows: &mut EscrowMembers) -> Option<Waiting> {
         // One level joins the stacks for each task that leaves, so neither waits for the other to run out.
-        if let Some((job, queue, levels)) = self.queues.front_mut() {
-            self.stacks.extend(levels.take_any(&mut members.of(*job, *queue)));
+        if let Some(&mut (job, queue, ref mut levels)) = self.queues.front_mut() {
+            self.stacks.extend(levels.take_any(&mut MembersOf { scopes, escrows, job, queue }));
             self.queues.pop_front_if(|(.., levels)| levels.best().is_none());
         }
         let task = self.stacks.front_mut()?.pop_newest().expect("no stack is empty");

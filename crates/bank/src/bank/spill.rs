@@ -12,7 +12,7 @@ use std::ops::Range;
 use allback_credit::{Bundle, Ledger};
 use allback_protocol::blob::{Blob, BlobId};
 use allback_protocol::limits::FRONTIER_LEVEL_BYTES;
-use allback_protocol::{JobId, ScopeId, codec};
+use allback_protocol::{EscrowId, JobId, ScopeId, codec};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -94,6 +94,9 @@ struct TaskRun {
     is_begun: bool,
     lowest_priority: i32,
     group: Group,
+    /// Those that it was written with members of. An older release did not note them, so its runs may have any.
+    #[serde(default)]
+    escrows: Option<Box<[EscrowId]>>,
 }
 
 /// Tasks that follow each other in a run, and are in the same scope.
@@ -228,6 +231,8 @@ impl Spill {
                 None if tasks.iter().any(|task| task.is_scoped) => Group::Mixed(self.siftings),
                 None => Group::Unscoped,
             };
+            let escrows = BTreeSet::from_iter(tasks.iter().filter_map(Task::escrow));
+            let escrows = Some(escrows.into_iter().collect());
             let waiting = Vec::from_iter(tasks.into_iter().map(|task| self.holdings.admit(task)));
             let (part, tasks) = (append_run(&mut bytes, waiting.iter().rev()), waiting.len());
             let (offset, unread_bytes) = (part.start, part.len() as u64);
@@ -240,7 +245,16 @@ impl Spill {
             runs.push(move |blob| {
                 (
                     best,
-                    TaskRun { blob, offset, tasks, unread_bytes, is_begun, lowest_priority, group },
+                    TaskRun {
+                        blob,
+                        offset,
+                        tasks,
+                        unread_bytes,
+                        is_begun,
+                        lowest_priority,
+                        group,
+                        escrows,
+                    },
                 )
             });
         }
@@ -283,6 +297,25 @@ impl Spill {
     /// Gives `take` the tasks of the blob that has the best.
     pub fn sift_best_blob(&mut self, budget: &mut Budget, take: impl FnMut(Task)) {
         self.sift_blob(self.runs.last_key_value().map(|(&(_, serial), _)| serial), budget, take);
+    }
+
+    /// Whether [`Spill::sift_members`] has a blob to read.
+    pub fn may_have_members(&self, escrow: EscrowId) -> bool {
+        self.run_with_members(escrow).is_some()
+    }
+
+    /// Gives `take` the tasks of a blob that may have members of `escrow`.
+    pub fn sift_members(&mut self, escrow: EscrowId, budget: &mut Budget, take: impl FnMut(Task)) {
+        self.sift_blob(self.run_with_members(escrow), budget, take);
+    }
+
+    /// The newest such run.
+    fn run_with_members(&self, escrow: EscrowId) -> Option<u64> {
+        // Every cancelled scope is asked about too, so most calls must not go through the runs.
+        self.tables.values().find(|it| it.shares.shares_of(escrow) > 0)?;
+        let may_have =
+            |run: &TaskRun| run.escrows.as_ref().is_none_or(|it| it.binary_search(&escrow).is_ok());
+        self.runs.iter().filter(|(_, run)| may_have(run)).map(|(&(_, serial), _)| serial).max()
     }
 
     /// If most of the blobs has been read, gives `take` what is left of the one that wastes most.

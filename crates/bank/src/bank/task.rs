@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use allback_credit::{Ledger, Pool, Share};
 use allback_protocol::commit::{OFTEN_HINDERED, first_line};
+use allback_protocol::escrow::Enclosure;
 use allback_protocol::kind::TaskTypes;
 use allback_protocol::limits::{FRONTIER_SHARE_BYTES, FRONTIER_TASK_BYTES};
 use allback_protocol::mark::Mark;
@@ -50,6 +51,9 @@ pub(crate) struct Task<J = Share> {
     /// So is its hold on its [escrow](super::escrows), which comes next. That stays here while it waits.
     #[serde(default)]
     pub escrowed: Escrowed,
+    /// See [`Enclosure::line_weight`].
+    #[serde(default)]
+    pub line_weight: u8,
     pub kind: Kind,
     pub depth: u32,
     pub priority: i32,
@@ -169,12 +173,13 @@ impl<J> Task<J> {
     pub(super) fn with_job<K>(self, job: K) -> (Task<K>, J) {
         let Task { tables, is_scoped, escrowed, kind, depth, priority, family, mark, born, .. } =
             self;
-        let Task { job: old, keyed, is_reader, since, payload, history, .. } = self;
+        let Task { job: old, line_weight, keyed, is_reader, since, payload, history, .. } = self;
         let task = Task {
             job,
             tables,
             is_scoped,
             escrowed,
+            line_weight,
             kind,
             depth,
             priority,
@@ -204,6 +209,7 @@ impl<J> Task<J> {
             tables: _,
             is_scoped: _,
             escrowed: _,
+            line_weight: _,
             // These say where it is or has been.
             job: _,
             born: _,
@@ -236,6 +242,7 @@ impl<J> Task<J> {
 
     /// Takes it out of its escrow.
     pub fn leave_escrow(&mut self) -> Option<Share> {
+        self.line_weight = 0;
         (std::mem::take(&mut self.escrowed) != Escrowed::No)
             .then(|| self.tables.remove(self.is_scoped.into()))
     }
@@ -391,7 +398,7 @@ impl Task {
     /// Accepts a spawn, with shares from `pool`.
     pub fn accept(spawn: &Spawn, born: WorkerId, pool: &mut Pool, ledger: &mut Ledger) -> Task {
         let Label { job, scope, kind, depth, priority, family, extra_slots, .. } = spawn.label;
-        let Label { escrow, has_own_scope, .. } = spawn.label;
+        let Label { escrow, enclosure, .. } = spawn.label;
         let tables = scope.iter().chain(&escrow).chain(&spawn.tables);
         Task {
             job: pool.withdraw(ledger, job),
@@ -399,9 +406,10 @@ impl Task {
             is_scoped: scope.is_some(),
             escrowed: match escrow {
                 None => Escrowed::No,
-                Some(_) if has_own_scope && scope.is_some() => Escrowed::WithScope,
+                Some(_) if enclosure.has_own_scope() && scope.is_some() => Escrowed::WithScope,
                 Some(_) => Escrowed::Yes,
             },
+            line_weight: enclosure.line_weight(),
             kind,
             depth,
             priority,
@@ -445,6 +453,7 @@ impl Task {
             tables: tables.into(),
             is_scoped: false,
             escrowed: Escrowed::No,
+            line_weight: 0,
             kind,
             depth: 0,
             priority: 0,
@@ -531,7 +540,7 @@ impl Task {
             job: self.job(),
             scope: self.scope(),
             escrow: self.escrow(),
-            has_own_scope: self.has_own_scope(),
+            enclosure: Enclosure::new(self.has_own_scope(), self.line_weight),
             kind,
             depth,
             priority,

@@ -111,10 +111,10 @@ impl TaskQueue {
         self.levels.push(task, members);
     }
 
-    /// Adds children that are all of this level, without unpacking them.
+    /// Adds children that are all of this level and escrow, without unpacking them.
     pub(super) fn push_children(
         &mut self,
-        level: Level,
+        level: (Level, Option<EscrowId>),
         children: ChildBatch,
         members: &mut MembersOf,
     ) {
@@ -198,6 +198,45 @@ impl TaskQueue {
         self.levels
     }
 
+    /// Takes some of the members of void escrows out of a level in memory.
+    pub(super) fn sift_level(
+        &mut self,
+        level: Level,
+        is_void: impl Fn(EscrowId) -> bool,
+        budget: &mut Budget,
+        members: &mut MembersOf,
+    ) -> Vec<Task> {
+        let void = self.levels.sift(level, is_void, budget, members);
+        let void = Vec::from_iter(void.into_iter().map(|task| self.release(task)));
+        self.keep_best_in_memory(members);
+        void
+    }
+
+    /// The same for one blob that has members of `escrow`.
+    pub(super) fn sift_disk(
+        &mut self,
+        escrow: EscrowId,
+        is_void: impl Fn(EscrowId) -> bool,
+        budget: &mut Budget,
+        members: &mut MembersOf,
+    ) -> Vec<Task> {
+        let (mut void, before) = (Vec::new(), self.levels.task_bytes());
+        self.read(members, |spill, keep| {
+            spill.sift_members(escrow, budget, |task| match task.escrow().is_some_and(&is_void) {
+                true => void.push(task),
+                false => keep(task),
+            })
+        });
+        budget.spend(0, REWRITING * (self.levels.task_bytes() - before));
+        self.keep_best_in_memory(members);
+        void
+    }
+
+    /// See [`Levels::recount`].
+    pub(super) fn recount(&mut self, members: &mut MembersOf) {
+        self.levels.recount(members);
+    }
+
     /// Whether a cancellation has left work for [`TaskQueue::tidy`].
     pub(super) fn is_untidy(&self) -> bool {
         self.spill().is_some_and(|spill| spill.is_untidy() || spill.best() > self.best())
@@ -220,9 +259,14 @@ impl TaskQueue {
     }
 
     fn pop_from_memory(&mut self, end: End, members: &mut MembersOf) -> Option<Task> {
-        let task = self.levels.pop(end, members)?;
+        self.levels.pop(end, members).map(|task| self.release(task))
+    }
+
+    /// Gives a task that has left its level its shares again.
+    #[inline]
+    fn release(&mut self, task: Waiting) -> Task {
         self.cleanup_bytes -= if task.is_cleanup() { task.bytes() } else { 0 };
-        Some(self.holdings.release(task).expect("no dead task is in memory"))
+        self.holdings.release(task).expect("no dead task is in memory")
     }
 
     fn keep_best_in_memory(&mut self, members: &mut MembersOf) {

@@ -13,12 +13,12 @@ use allback_protocol::window::WindowNews;
 use allback_protocol::{BankId, JobId};
 use serde::{Deserialize, Serialize};
 
-use super::Bank;
 use super::channel::{Channels, Item};
 use super::deferred::BYTES_PER_UNIT;
 use super::directory::Directory;
 use super::job_part::Has;
 use super::queues::workers;
+use super::{Bank, escrows};
 
 /// A channel may always have this much, since nobody knows what a link carries after a rest or an outage.
 /// The slowest that is no fault needs half a second for it.
@@ -48,6 +48,10 @@ impl Windows {
 
     pub(super) fn set_crowded(&mut self, jobs: Vec<JobId>) {
         self.news.crowded = jobs;
+    }
+
+    pub(super) fn note_rewind(&mut self) {
+        self.news.rewinds += 1;
     }
 
     pub(super) fn said_by(&self, bank: BankId) -> Option<&WindowNews> {
@@ -95,6 +99,12 @@ impl Windows {
     }
 }
 
+/// Tells all workers that a job has gone back, before any of its tasks starts again.
+pub(super) fn announce_rewind(bank: &mut Bank) {
+    bank.broadcast(&Item::Rewound);
+    bank.windows.note_rewind();
+}
+
 /// The jobs that have too much in a pile.
 fn too_much(
     pile: BTreeMap<JobId, usize>,
@@ -118,6 +128,8 @@ pub(super) fn review(bank: &mut Bank) {
         paused: Vec::new(),
         crowded: Vec::new(),
         waiting_bytes: None,
+        puts_wait: false,
+        rewinds: 0,
     };
     if bank.windows.hear(bank.id, news.clone()) {
         bank.broadcast(&Item::Windows(news));
@@ -125,6 +137,7 @@ pub(super) fn review(bank: &mut Bank) {
     let shut = bank.pauses.jobs().chain(bank.loads.embargoes.jobs()).collect();
     bank.windows.conclude(bank.id, shut, &bank.channels, &bank.directory);
     bank.windows.news.paused = bank.suspensions.paused(bank.clock.now_ms());
+    bank.windows.news.puts_wait = escrows::are_too_large(bank, bank.windows.news.puts_wait);
     bank.windows.news.waiting_bytes = bank.queues.frontier_limit.map(|limit| {
         // Every worker is told of each change, so it changes only when their number doubles or halves.
         let workers = workers(&bank.identities).count().next_power_of_two();

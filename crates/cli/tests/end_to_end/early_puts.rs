@@ -26,7 +26,7 @@ pub struct Trace(PathBuf);
 
 /// Does these steps, the later of which use the table of the earlier, or else the one that it came with.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Early(Vec<Step>, Option<TableRef>);
+pub struct Early(pub Vec<Step>, pub Option<TableRef>);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Step {
@@ -37,6 +37,8 @@ pub enum Step {
     StartAndFinish,
     PutFile(PathBuf),
     Note(Trace),
+    /// Ends the task, unless it is the first to come here.
+    OnlyFirst(Trace),
     /// Does these, and notes it if they give an error for which the task could be blamed.
     Watch(Trace, Vec<Step>),
     Wait(Gate),
@@ -49,6 +51,8 @@ pub enum Step {
     Pause(Vec<Step>),
     Ballast(String),
     Keep,
+    /// Goes on with what this worker has kept, or else puts a table and keeps that.
+    PutUnlessKept,
     /// Goes on with what this worker has kept, or else ends the task.
     TakeKept,
     /// Has many children look for what is kept, and go on with these.
@@ -115,6 +119,8 @@ impl Task for Early {
                     fs::write(&path, vec![8; LEN])?;
                 }
                 Note(trace) => trace.note(),
+                OnlyFirst(trace) if fs::File::create_new(&trace.0).is_err() => return Ok(()),
+                OnlyFirst(trace) => trace.note(),
                 Watch(errors, steps) => {
                     Early(steps, table.clone()).run(cx).inspect_err(|error| {
                         let error = error.downcast_ref::<allback::Error>();
@@ -143,6 +149,13 @@ impl Task for Early {
                 }
                 Ballast(_) => {}
                 Keep => *cx.kept::<Kept>().0.lock() = table.clone(),
+                PutUnlessKept => {
+                    let kept = cx.kept::<Kept>();
+                    if kept.0.lock().is_none() {
+                        *kept.0.lock() = Some(cx.put(vec![7; LEN])?);
+                    }
+                    table = kept.0.lock().clone();
+                }
                 TakeKept => match cx.kept::<Kept>().0.lock().clone() {
                     None => return Ok(()),
                     kept => table = kept,
@@ -335,6 +348,33 @@ fn a_put_waits_once_the_unsaved_bytes_fill_their_window() {
     }
 }
 
+#[test]
+fn a_put_waits_in_a_line_of_16_escrows() {
+    let stuck = Stuck::new("--memory-budget 2GiB");
+    let [before, after] = ["before", "after"].map(|it| stuck.trace(it));
+    let step = |rest, _| vec![Note(before.clone()), Put, Note(after.clone()), Spawn(rest)];
+    let job = stuck.submit("job", (0..20).fold(vec![Read], step));
+    eventually("the line is full", || before.pids().len() >= 17);
+    sleep(A_WHILE);
+    assert_eq!((after.pids().len(), total(&stuck.client, |it| it.escrows_open)), (16, 16));
+    stuck.heal();
+    expect_reads(&job, 1);
+}
+
+#[test]
+fn tables_that_wait_for_their_saves_are_no_part_of_a_tasks_memory() {
+    let stuck = Stuck::new("--memory-budget 2GiB ALLBACK_TASK_MEMORY=64MiB");
+    let (runs, gate) = (stuck.trace("runs"), Gate::new(&stuck.turn, "gate"));
+    let puts = std::iter::repeat_n([Put, Spawn(Vec::new())], 30).flatten();
+    let steps = [Note(runs.clone())].into_iter().chain(puts).chain([Wait(gate.clone())]);
+    let job = stuck.submit("job", steps.collect());
+    gate.first_arrival();
+    // The worker looks at its memory at least once a second.
+    sleep(A_WHILE);
+    gate.open();
+    assert_eq!((done(&job).tally.finished, runs.pids().len()), (31, 1));
+}
+
 /// Has each of the `calls` made where `lead` puts it, and sees that none returns before the table is saved.
 fn expect_waits(calls: &[Call], lead: fn(Vec<Step>) -> Step, kills_putters: bool) {
     let stuck = Stuck::new("");
@@ -438,6 +478,23 @@ fn a_worker_joins_anew_rather_than_pass_on_a_kept_reference_to_a_lost_table() {
 #[test]
 fn or_wait_for_its_bytes_for_ever() {
     take_up_what_is_kept(vec![Read], true);
+}
+
+#[test]
+fn it_finishes_its_own_saves_first_or_one_loss_would_lead_to_the_next() {
+    let stuck = Stuck::new("");
+    let ([putter, keeper], gate) =
+        (["putter", "keeper"].map(|it| stuck.trace(it)), Gate::new(&stuck.turn, "gate"));
+    done(&stuck.submit("keep", vec![Put, Note(putter.clone()), Away(vec![Keep])]));
+    let put = vec![OnlyFirst(keeper), Put, Away(vec![Wait(gate.clone()), Read])];
+    let job = stuck.submit("job", vec![Comb(put)]);
+    gate.first_arrival();
+    signal(putter.first(), libc::SIGKILL);
+    done(&stuck.submit("look", vec![Comb(vec![Read])]));
+    stuck.heal();
+    gate.open();
+    expect_reads(&job, 1);
+    assert_eq!(total(&stuck.client, |it| it.totals.escrows_void), 0);
 }
 
 #[test]

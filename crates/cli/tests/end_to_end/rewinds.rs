@@ -101,6 +101,35 @@ fn a_job_whose_table_is_lost_goes_back_though_its_client_is_killed_and_two_take_
 }
 
 #[test]
+fn a_job_goes_back_only_once_though_a_worker_has_kept_the_table_that_is_lost() {
+    use crate::early_puts::{Early, Step};
+
+    let turn = Turn::take();
+    let up = banks_alone(&turn, 1);
+    let (client, spot, gate) =
+        (up.client(), machines(&turn, &up, "spot"), Gate::new(&turn, "gate"));
+    let _keeper = Process::start(lone_worker(&up).env("ALLBACK_POOL", "keeper"));
+    let read = Step::Spawn(vec![Step::Wait(gate.clone()), Step::Read]);
+    let first = serde_json::to_string(&Early(vec![Step::PutUnlessKept, read], None)).unwrap();
+    let first = allback::DynamicTask::json("early", &first);
+    let backups = Backups::new(turn.path("place"), HOUR).rewind_after(Duration::ZERO);
+    let job = client
+        .with_backups(backups)
+        .submit("job", &first.with_pool(Some("keeper".into())))
+        .unwrap();
+    eventually("the table is saved", || job.status().unwrap().tally.finished == 1);
+    drop(spot);
+    gate.open();
+    let _new = machines(&turn, &up, "new");
+    within(60, "it ends or goes back again", || {
+        let status = job.status().unwrap();
+        status.verdict.is_some() || status.rewinds > 1
+    });
+    assert_eq!(job.status().unwrap().rewinds, 1);
+    assert_eq!(done(&job).counters["reads"], 1);
+}
+
+#[test]
 fn a_job_goes_back_to_its_start_with_the_tables_of_its_first_task() {
     let turn = Turn::take();
     let up = banks_alone(&turn, 1);

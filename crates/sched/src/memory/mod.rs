@@ -40,7 +40,7 @@ pub struct Ledger {
     /// Without one it keeps no books.
     limit: Option<u64>,
     runs: BTreeMap<usize, Entry>,
-    /// How many runs have begun in this process. Those of its earlier identities count as one.
+    /// How many runs have begun in this process. Whatever else may have left memory in it counts as one.
     started: u64,
     lessons: Lessons,
     /// What is neither taken nor promised: of the worker's own limit, and on its machine if that was read.
@@ -81,7 +81,7 @@ impl Ledger {
         Ledger { limit, room, patience: FIRST_PATIENCE, ..Ledger::default() }
     }
 
-    /// An earlier identity has had this process, and may have left memory in it.
+    /// An earlier identity or an early put may have left memory in this process.
     pub fn note_used_process(&mut self) {
         self.started += 1;
     }

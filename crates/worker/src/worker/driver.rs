@@ -81,6 +81,9 @@ impl Worker {
             Some(FromBank::Cancelled(accounts)) => self.bank_link().handle_cancelled(accounts),
             Some(FromBank::Ended(accounts)) => self.cancellations.forget(&accounts),
             Some(FromBank::Windows(news)) => {
+                if news.rewinds != self.tasks.windows.news().rewinds {
+                    self.tasks.tables.doubt_all();
+                }
                 self.tasks.windows.handle_news(news);
                 self.tasks.shedding().shed_shut();
             }
@@ -159,7 +162,9 @@ impl Worker {
             let is_saving =
                 self.saves.early > 0 || self.tasks.tables.unsaved_tables.has_promises(now);
             let has_orphans = self.awaits_orphans && self.tasks.has_orphans();
-            if self.tasks.is_drained() && !is_saving && !has_orphans {
+            // With notice it stays for its disk anyway, which must be open to its runs.
+            let is_hurried = self.lifecycle.is_hurried() && self.hand_over.is_none();
+            if (self.tasks.is_drained() || is_hurried) && !is_saving && !has_orphans {
                 self.departure().end_drain();
             }
         }

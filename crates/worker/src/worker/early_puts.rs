@@ -41,6 +41,7 @@ impl EarlyPuts<'_> {
             || !worker.lifecycle.is_working()
             || worker.saves.early == MAX_EARLY_SAVES
             || now < worker.short_of_room_until
+            || !worker.escrows().have_room(run)
         {
             return Put::Refused;
         }
@@ -50,6 +51,8 @@ impl EarlyPuts<'_> {
         let handle = worker.tasks.tables.keep(reserved_id);
         handle.doubt();
         worker.saves.early += 1;
+        // The allocator may keep what a save frees. So a task is judged only by a later run, whose puts wait.
+        worker.tasks.memory.note_used_process();
         Put::Made(handle)
     }
 

@@ -11,7 +11,7 @@ use allback_protocol::task::{Members, Place};
 use allback_protocol::{EscrowId, TableId, codec};
 
 use super::Worker;
-use crate::{Call, Effects, Emitted, Handles, Run, Ticket};
+use crate::{Call, Effects, Emitted, FULL_LINE, Handles, Run, Ticket};
 
 /// The most that a task and its results may take together if they are to wait in a deposit.
 const DEPOSIT_BYTES: usize = 256 << 10;
@@ -42,8 +42,24 @@ impl Escrows<'_> {
         !task.failure.puts_wait && !task.is_sticky && task.call.bytes() + results <= DEPOSIT_BYTES
     }
 
+    /// Whether `run` is within the bounds on the escrows of its [line](crate::line) and of its bank.
+    pub(super) fn have_room(&mut self, run: &Run) -> bool {
+        let label = self.worker.tasks[run.0].call.label;
+        let is_full = |escrow: &_| {
+            label.enclosure.line_weight() >= FULL_LINE && !self.worker.firm.0.contains(escrow)
+        };
+        let Some(full) = label.escrow.filter(is_full) else {
+            return !self.worker.tasks.windows.news().puts_wait;
+        };
+        // A line that stays on this worker keeps its label for ever, so only a question can end its waits.
+        if !self.worker.requests.any(|it| matches!(*it, Request::AwaitFirm(id) if id == full)) {
+            self.worker.bank_link().ask(Ticket::OWN, Request::AwaitFirm(full), Handles::new());
+        }
+        false
+    }
+
     /// Puts all the `effects` of a run that has returned into a new escrow, behind an understudy with this new `mark`.
-    /// The run must be no part of a burst, and must have counted its task.
+    /// Its `unsaved` tables give it this [`weight`](crate::escrow_weight). The run must be no part of a burst, and must have counted its task.
     ///
     /// If it says no, it has changed nothing, and the run must wait for the `unsaved` tables before it finishes.
     #[must_use]
@@ -51,7 +67,7 @@ impl Escrows<'_> {
         &self,
         run: &Run,
         effects: &mut Effects,
-        unsaved: Vec<TableId>,
+        (unsaved, weight): (Vec<TableId>, u8),
         mark: Mark,
     ) -> bool {
         let (task, Some(putter)) = (&self.worker.tasks[run.0].call, self.worker.session.id())
@@ -85,7 +101,7 @@ impl Escrows<'_> {
         let understudy = Call {
             label: task.label,
             mark,
-            place: Place::After(Members { is_escrow: true, ..Members::new(count) }),
+            place: Place::After(Members { is_escrow: true, weight, ..Members::new(count) }),
             tables: tables.cloned().collect(),
             payload: codec::encode(&deposit)[..].into(),
         };
@@ -100,8 +116,9 @@ impl Escrows<'_> {
         }
         // A bank never answers about an escrow that it has forgotten, as an orphan's may be.
         let Worker { tasks, requests, .. } = &mut *self.worker;
-        let stale = requests
+        let mut stale = requests
             .withdraw(|it| matches!(*it, Request::AwaitFirm(id) if !tasks.has_member_of(id)));
+        stale.retain(|&ticket| ticket != Ticket::OWN);
         self.worker.bank_link().refuse_flushes(stale);
         Some(self.worker.bank_link().request(Request::AwaitFirm(escrow), Handles::new(), now))
     }

@@ -37,6 +37,12 @@ impl Departure<'_> {
         self.worker.lifecycle.advance(Stage::Leaving);
     }
 
+    /// The same, but only once its saves have ended. Use it to be rid of a reference to a lost table: other workers
+    /// may have kept this one's unsaved tables, and to lose those would have them leave in turn.
+    pub fn leave_after_saves(&mut self) {
+        self.worker.lifecycle.hurry();
+    }
+
     /// Whether its bank is being removed, so that the next identity must be at another.
     pub fn is_moving(&self) -> bool {
         self.worker.lifecycle.is_moving()

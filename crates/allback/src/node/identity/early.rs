@@ -3,32 +3,23 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use allback_protocol::TableId;
 use allback_protocol::tables::Likeness;
+use allback_protocol::{JobId, TableId};
 use allback_store::{SaveNews, StoreError, Unsaved};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 
 use super::Identity;
 use super::tables::{ROOM_PATIENCE, SAVE_RETRY};
+use super::turns::Claim;
 use crate::Error;
-
-/// More would end no sooner, and would leave little of the link to the saves that tasks stand idle for.
-const SAVES_AT_ONCE: usize = 2;
-
-/// A worker's early saves take these in the order of their puts.
-pub(super) struct Turns(Semaphore);
-
-impl Default for Turns {
-    fn default() -> Turns {
-        Turns(Semaphore::new(SAVES_AT_ONCE))
-    }
-}
 
 /// The save of a table whose put has returned. It goes on if this is dropped.
 #[derive(Clone)]
 pub(crate) struct EarlySave {
     pub table: TableId,
+    pub len: u64,
     stage: watch::Receiver<Stage>,
+    claim: Claim,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,16 +45,18 @@ impl Identity {
     /// as long as its run had `worked`, since that must be done again if it gives up.
     pub fn save_early(
         self: &Arc<Self>,
-        table: TableId,
+        (table, job): (TableId, JobId),
         unsaved: Unsaved,
         worked: Duration,
     ) -> EarlySave {
         self.store.offer(table, &unsaved);
         let (node, (tell, stage)) = (self.clone(), watch::channel(Stage::Saving));
-        let mut ended = self.ended.subscribe();
+        let (mut ended, claim) = (self.ended.subscribe(), self.early_turns.claim(job));
+        let early_save =
+            EarlySave { table, len: unsaved.bytes().len(), stage, claim: claim.clone() };
         let save = async move {
             let outcome = tokio::select! {
-                outcome = node.keep_trying(table, &unsaved, worked.max(ROOM_PATIENCE)) => outcome,
+                outcome = node.keep_trying(table, &unsaved, &claim, worked.max(ROOM_PATIENCE)) => outcome,
                 gone = node.store.announce_save(table) => Err(gone),
             };
             drop(unsaved);
@@ -86,18 +79,19 @@ impl Identity {
                 _ = ended.wait_for(|&ended| ended) => {}
             }
         });
-        EarlySave { table, stage }
+        early_save
     }
 
     async fn keep_trying(
         self: &Arc<Self>,
         table: TableId,
         unsaved: &Unsaved,
+        claim: &Claim,
         patience: Duration,
     ) -> Result<Likeness, StoreError> {
         let began = Instant::now();
         loop {
-            let turn = self.early_turns.0.acquire().await;
+            let turn = claim.take_turn().await;
             let outcome = self.store.save_for_likeness(table, unsaved.bytes().clone()).await;
             drop(turn);
             match outcome {
@@ -118,9 +112,10 @@ impl Identity {
     /// Waits until a save of this worker's has ended, in whatever way.
     pub fn await_early_save(
         self: &Arc<Self>,
-        EarlySave { mut stage, .. }: EarlySave,
+        EarlySave { mut stage, claim, .. }: EarlySave,
         is_wanted: &dyn Fn() -> bool,
     ) -> Result<(), Error> {
+        claim.note_awaited();
         let ended = async { stage.wait_for(|&it| it != Stage::Saving).await.is_ok() };
         self.wait_for_bytes(ended, is_wanted)?.then_some(()).ok_or(Error::Fenced)
     }
@@ -156,7 +151,7 @@ impl Identity {
         is_enough: fn(SaveNews) -> bool,
     ) -> Result<SaveNews, StoreError> {
         match self.store.await_save_news(table, is_enough).await {
-            Err(StoreError::Lost(_)) => Ok(SaveNews::Saved),
+            Err(StoreError::Lost(_)) => Ok(SaveNews::Missing),
             news => news,
         }
     }

@@ -5,6 +5,7 @@ mod importing;
 mod tables;
 #[cfg(test)]
 mod tests;
+mod turns;
 
 use std::ops::RangeInclusive;
 use std::os::fd::AsFd;
@@ -66,7 +67,7 @@ pub(crate) struct Identity {
     /// Wakes the tasks that wait for bytes, one of which may have been abandoned.
     abandonment: Notify,
     ended: watch::Sender<bool>,
-    early_turns: early::Turns,
+    early_turns: turns::Turns,
 }
 
 pub(crate) struct State {
@@ -131,7 +132,7 @@ impl Identity {
             slot_is_free: Notify::new(),
             abandonment: Notify::new(),
             ended: watch::Sender::new(false),
-            early_turns: early::Turns::default(),
+            early_turns: turns::Turns::default(),
             pool,
         })
     }

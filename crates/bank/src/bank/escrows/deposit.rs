@@ -38,13 +38,17 @@ pub(in crate::bank) fn open(
         }
     }
     let (share, job) = (bank.ledger.open(), understudy.job());
-    let id = share.account();
+    let (id, line_weight) =
+        (share.account(), understudy.line_weight.saturating_add(members.weight));
     understudy.since = bank.events.now();
     bank.parts.stir(job);
     bank.totals.escrows_opened += 1;
+    let cancels = pen.cancels();
     bank.escrows.insert(id, Escrow { understudy, putter, unsaved, is_doomed, pen });
-    fates::decide(bank, id);
-    opening.begin_escrow(share, job, members.count, &mut bank.ledger);
+    if !fates::decide(bank, id) && cancels {
+        fates::curtail(bank, id);
+    }
+    opening.begin_escrow((share, line_weight), job, members.count, &mut bank.ledger);
 }
 
 /// Makes an understudy a task like any other. Gives its putter, its unsaved tables, and the reports that it would make

@@ -56,6 +56,20 @@ pub(in crate::bank) fn revoke(bank: &mut Bank, id: EscrowId) {
     }
 }
 
+/// Has the members of an open escrow dropped everywhere, since its pen has the cancellation of the scope that they are all in.
+pub(super) fn curtail(bank: &mut Bank, id: EscrowId) {
+    if !bank.escrows.is_curtailed(id) {
+        bank.broadcast(&Item::Curtail(id));
+        bank.channels.is_credit_urgent = true;
+        note_curtailed(bank, id);
+    }
+}
+
+pub(in crate::bank) fn note_curtailed(bank: &mut Bank, id: EscrowId) {
+    bank.handle_cancel(id);
+    bank.escrows.curtailed.insert(id);
+}
+
 /// Makes an open escrow firm or void if it is due to be, and says whether it was.
 pub(super) fn decide(bank: &mut Bank, id: EscrowId) -> bool {
     let Escrow { understudy, putter, unsaved, is_doomed, .. } = &*bank.escrows.open[&id];
@@ -66,6 +80,8 @@ pub(super) fn decide(bank: &mut Bank, id: EscrowId) -> bool {
     // Such a bank may soon hear no more news of the escrow around this one.
     let is_vacated = bank.removal(bank.id).is_some() && bank.identities.live.is_empty();
     let is_void = *is_doomed || is_covered || lacks_putter || is_vacated || outer == Fate::Lost;
+    // The members that a curtailed one has dropped must not warn their scope, which only its pen can prevent.
+    let is_firm = is_firm && !bank.escrows.is_curtailed(id);
     if !is_firm && !is_void {
         return false;
     }
@@ -112,10 +128,11 @@ fn make_void(bank: &mut Bank, id: EscrowId, Escrow { mut understudy, pen, .. }: 
 pub(in crate::bank) fn close(bank: &mut Bank, id: EscrowId) {
     let Some(Escrow { mut understudy, pen, .. }) = bank.escrows.remove(id) else {
         bank.escrows.decided.remove(&id);
-        bank.escrows.forget(id);
-        bank.cancelled.remove(&id);
-        return bank.broadcast(&Item::Forget(id));
+        return forget(bank, id);
     };
+    if bank.escrows.is_curtailed(id) {
+        forget(bank, id);
+    }
     bank.parts.stir(understudy.job());
     // A line of escrows is paid a link at a time, so no link may wait for the pace.
     bank.channels.is_credit_urgent |= understudy.escrow().is_some_and(|it| it.home() != bank.id);
@@ -126,4 +143,10 @@ pub(in crate::bank) fn close(bank: &mut Bank, id: EscrowId) {
     });
     bank.deferred.add(reports);
     understudy.discard(&mut bank.ledger);
+}
+
+fn forget(bank: &mut Bank, id: EscrowId) {
+    bank.escrows.forget(id);
+    bank.cancelled.remove(&id);
+    bank.broadcast(&Item::Forget(id));
 }

@@ -12,6 +12,9 @@
 //!
 //! To make an open escrow void is always right, so that is the way out of all that is rare. A void escrow is a
 //! [cancelled](super::cancelled) account. Every bank hears of a firm one too, and takes its members out of it.
+//!
+//! Once a member has cancelled the scope around an open escrow, no fate has any use for the other members. The escrow is then
+//! **curtailed**: they are dropped as if it were void, but its reports still count, and so it is soon paid.
 
 mod deposit;
 mod fates;
@@ -28,15 +31,20 @@ use allback_protocol::{AccountId, BankId, EscrowId, JobId, TableId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::deposit::open;
-pub(super) use self::fates::{ask_to_void, close, doom, review, revoke};
+pub(super) use self::fates::{ask_to_void, close, doom, note_curtailed, review, revoke};
 pub(super) use self::members::{await_firm, fail_job, shed, tend, why_unknown};
 use self::pen::Pen;
 pub(super) use self::pen::pass;
+use super::Bank;
 use super::cancelled::Cancelled;
 use super::directory::Directory;
 use super::events::Stamp;
 use super::sizes::{MemorySize, SizesByJob};
 use super::task::Task;
+
+/// The open escrows of a bank may take so much of its memory, or else this part of its limit on the frontier.
+const MOST_BYTES: usize = 64 << 20;
+const FRONTIER_PART: usize = 8;
 
 /// What a bank knows of escrows, but for which are void.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -47,6 +55,9 @@ pub(crate) struct Escrows {
     decided: BTreeSet<EscrowId>,
     /// Those of any bank that are firm, until their accounts close.
     firm: BTreeSet<EscrowId>,
+    /// Those of any bank that are cancelled, and yet not void.
+    #[serde(default)]
+    curtailed: BTreeSet<EscrowId>,
     /// Each open one, under all that may decide its fate.
     watchers: BTreeSet<(Subject, EscrowId)>,
     /// The subjects whose watchers are to be reviewed. Each changes only once, so those then stop watching it.
@@ -110,13 +121,17 @@ impl Escrows {
     pub(super) fn fate(&self, id: EscrowId, cancelled: &Cancelled, directory: &Directory) -> Fate {
         if self.firm.contains(&id) {
             Fate::Firm
-        } else if cancelled.contains(&id) {
+        } else if cancelled.contains(&id) && !self.is_curtailed(id) {
             Fate::Void
         } else if directory.is_lost(id.home()) {
             Fate::Lost
         } else {
             Fate::Open
         }
+    }
+
+    pub(super) fn is_curtailed(&self, id: EscrowId) -> bool {
+        self.curtailed.contains(&id)
     }
 
     /// Whether it is an escrow of this bank.
@@ -134,9 +149,19 @@ impl Escrows {
     }
 
     pub(super) fn remembered(&self) -> usize {
-        let Escrows { open, decided, firm, watchers, changed, sizes, held_bytes, waiters } = self;
+        let Escrows {
+            open,
+            decided,
+            firm,
+            curtailed,
+            watchers,
+            changed,
+            sizes,
+            held_bytes,
+            waiters,
+        } = self;
         let lists = open.len() + decided.len() + firm.len() + watchers.len() + changed.len();
-        lists + waiters.len() + sizes.total() + held_bytes
+        lists + curtailed.len() + waiters.len() + sizes.total() + held_bytes
     }
 
     pub(super) fn sizes(&self) -> &SizesByJob {
@@ -159,8 +184,15 @@ impl Escrows {
         self.note_change(Subject::Account(id));
     }
 
+    /// A job or scope is cancelled, or an escrow is void.
+    pub(super) fn note_cancelled(&mut self, account: AccountId) {
+        self.curtailed.remove(&account);
+        self.note_change(Subject::Account(account));
+    }
+
     /// The account has closed, whatever it was.
     pub(super) fn forget(&mut self, account: AccountId) {
+        self.curtailed.remove(&account);
         self.firm.remove(&account);
     }
 
@@ -172,6 +204,7 @@ impl Escrows {
     /// Nobody would say when the accounts of a lost bank close, so none of them stays firm.
     pub(super) fn lose(&mut self, bank: BankId) {
         self.firm.retain(|id| id.home() != bank);
+        self.curtailed.retain(|id| id.home() != bank);
         self.note_change(Subject::Bank(bank));
     }
 
@@ -245,7 +278,17 @@ impl Escrows {
     }
 }
 
-impl super::Bank {
+fn most_bytes(bank: &Bank) -> usize {
+    bank.queues.frontier_limit.map_or(MOST_BYTES, |it| MOST_BYTES.min(it / FRONTIER_PART))
+}
+
+/// Whether the bank's workers are to open no more, since none can go to disk. Every worker is told of each change,
+/// so if they `were`, they are until half is left.
+pub(super) fn are_too_large(bank: &Bank, were: bool) -> bool {
+    bank.escrows.sizes.total() > most_bytes(bank) / if were { 2 } else { 1 }
+}
+
+impl Bank {
     pub(super) fn fate(&self, escrow: EscrowId) -> Fate {
         self.escrows.fate(escrow, &self.cancelled, &self.directory)
     }

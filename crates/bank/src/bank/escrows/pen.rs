@@ -7,16 +7,13 @@ use allback_credit::{Ledger, Share};
 use allback_protocol::{AccountId, EscrowId};
 use serde::{Deserialize, Serialize};
 
-use super::{Fate, fates, members};
+use super::{Fate, fates, members, most_bytes};
 use crate::Bank;
 use crate::bank::task_report::{Ending, Failure, TaskReport};
 
 /// What a report counts for, besides its results. That also bounds how many one entry may have to pass on.
 const REPORT_BYTES: usize = 1024;
-/// All the pens of a bank may hold so much, or else this part of its limit on the frontier.
-const HELD_BYTES: usize = 64 << 20;
-const FRONTIER_PART: usize = 8;
-/// A pen with no more than this part of that is not to blame.
+/// A pen with no more than this part of what all may hold is not to blame.
 const SMALL_PART: usize = 256;
 
 /// None of its reports has a share of the escrow, or that could never be paid.
@@ -40,6 +37,10 @@ impl Pen {
             }
             Entry::Occupied(mut sum) => sum.get_mut().add_counts(report, ledger),
         }
+    }
+
+    pub fn cancels(&self) -> bool {
+        self.reports.iter().any(|report| report.ending == Some(Ending::Cancelled))
     }
 
     pub fn len(&self) -> usize {
@@ -93,15 +94,23 @@ pub(in crate::bank) fn pass(bank: &mut Bank, mut report: TaskReport) -> Option<T
     None
 }
 
-fn hold(bank: &mut Bank, id: EscrowId, report: TaskReport) {
-    let Bank { escrows, ledger, queues, .. } = bank;
+fn hold(bank: &mut Bank, id: EscrowId, mut report: TaskReport) {
+    match report.ending {
+        Some(Ending::Cancelled) => fates::curtail(bank, id),
+        // It has dropped a member for that cancellation, and so the scope's continuation must still run.
+        Some(Ending::Abandoned) if bank.escrows.is_curtailed(id) && report.failure.is_none() => {
+            report.ending = None
+        }
+        _ => {}
+    }
+    let most = most_bytes(bank);
+    let Bank { escrows, ledger, .. } = bank;
     let escrow = escrows.open.get_mut(&id).expect("it was just seen");
     let before = escrow.pen.bytes;
     escrow.pen.hold(report, ledger);
     let (job, bytes) = (escrow.memory_size().0, escrow.pen.bytes);
     escrows.sizes.add((job, bytes - before));
     escrows.held_bytes += bytes - before;
-    let most = queues.frontier_limit.map_or(HELD_BYTES, |it| HELD_BYTES.min(it / FRONTIER_PART));
     if escrows.held_bytes > most && bytes > most / SMALL_PART {
         fates::doom(bank, id);
     }

@@ -221,6 +221,8 @@ impl Unfinished {
         bank.lemmas.blobs_mut().attach(unchanged).map_err(invalid)?;
         bank.channels.measure();
         bank.identities.live.values_mut().for_each(|identity| identity.tasks.recount());
+        bank.parts.recount();
+        bank.cancelled.sweep_those(|escrow| bank.parts.may_have_members(escrow));
         bank.suspensions.lose_pages();
         Ok((codec::encode(&bank), bank.all_blobs()))
     }
@@ -267,6 +269,31 @@ mod tests {
         let encoded = Encoded::<Old>::from(codec::encode(&old).to_vec());
         assert_eq!(*reread::<Encoded<New>>(&encoded).unwrap(), codec::encode(&new));
         assert_eq!(reread::<Pack<New>>(&Pack::from_iter([old])).unwrap().unpack(), [new]);
+    }
+
+    #[test]
+    fn a_label_from_before_lines_had_weights_keeps_its_own_scope() {
+        use allback_protocol::task::{Family, Kind, Label};
+        use allback_protocol::{BankId, JobId};
+
+        #[derive(Serialize)]
+        struct OldLabel {
+            job: JobId,
+            scope: Option<JobId>,
+            has_own_scope: bool,
+            kind: Kind,
+            depth: u32,
+            priority: i32,
+            family: Family,
+        }
+        let (job, (scope, depth, priority, family)) =
+            (JobId::new(BankId::FIRST, 0), Default::default());
+        for has_own_scope in [false, true] {
+            let old =
+                OldLabel { job, scope, has_own_scope, kind: Kind(0), depth, priority, family };
+            let Label { enclosure, .. } = reread(&old).unwrap();
+            assert_eq!((enclosure.has_own_scope(), enclosure.line_weight()), (has_own_scope, 0));
+        }
     }
 
     #[test]

@@ -356,7 +356,7 @@ impl Bank {
             match item {
                 // The successor has had its own.
                 Item::Cancel(_) | Item::Firm(_) | Item::Forget(_) | Item::Windows(_) => {}
-                Item::Owners(..) | Item::ForgetGoals(_) => {}
+                Item::Owners(..) | Item::ForgetGoals(_) | Item::Curtail(_) | Item::Rewound => {}
                 Item::Pause(_) | Item::Dropping(_) => {}
                 // Every bank says all of that anew after a removal.
                 Item::Settings(..) => {}

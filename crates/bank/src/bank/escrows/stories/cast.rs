@@ -140,11 +140,7 @@ impl Story {
         let profile =
             Profile { nonce, host, pid: 1, slots: 1, disk, inbox, types: types(), memory };
         self.enter(at, [Command::Join(profile)]);
-        // It is told with their delivery if tasks that were queued are void, and hands them back.
-        let Bank { identities, cancelled, .. } = &self.banks[at];
-        let tasks = identities.live[&self.worker(at)].tasks.iter();
-        let given_up = tasks.filter(|it| cancelled.covers(&it.1.label())).map(|it| *it.0).collect();
-        self.commit(at, Commit { given_up, ..Commit::default() });
+        self.commit(at, Commit::default());
     }
 
     pub fn replace_worker(&mut self, at: usize) {
@@ -231,7 +227,8 @@ impl Story {
                 results: results.collect(),
                 cancels: run.cancels,
             });
-            let members = Members { marks, is_escrow: true, ..Members::new(sent.len() as u32) };
+            let members =
+                Members { marks, is_escrow: true, weight: 1, ..Members::new(sent.len() as u32) };
             let (place, mark) = (Place::After(members), self.draw());
             sent.insert(0, Spawn { label, mark, place, tables: inputs, payload: &deposit });
             marks = mark;

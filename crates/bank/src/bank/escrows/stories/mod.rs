@@ -12,7 +12,7 @@ use allback_protocol::goal::GoalKey;
 use allback_protocol::membership::{Order, Removal};
 use allback_protocol::standing::{Blame, FailedRun};
 use allback_protocol::status::Verdict;
-use allback_protocol::task::{Members, Place, Report};
+use allback_protocol::task::{Members, Place, Report, StickyKey};
 use allback_protocol::{BankId, TableId};
 
 use self::cast::{Child, Run, Story, at, scope};
@@ -213,6 +213,51 @@ fn a_member_that_was_queued_leaves_a_firm_escrow_as_it_is_delivered() {
 }
 
 #[test]
+fn the_queued_members_of_a_void_escrow_go_without_a_worker() {
+    let mut story = Story::new();
+    story.run("first", Run::spawning([at(1, "putter")]));
+    (0..3).for_each(|bank| story.want(bank, 0));
+    let queued = |name| {
+        let sticky = Child { place: Place::Sticky(StickyKey(7)), name: "sticky".into() };
+        [at(0, name).anywhere(), sticky].into_iter().chain(scope("then", [at(0, name).anywhere()]))
+    };
+    let table = story.put("putter", Run::spawning(queued("near").chain([at(2, "other")])));
+    story.run("other", Run::spawning(queued("far")));
+    story.restart_all();
+    story.apply(1, [Command::Catalog(Change::GivenUp(table))]);
+    let queued = story.banks.iter().map(|bank| bank.queues.len(&bank.parts));
+    assert_eq!(Vec::from_iter(queued), [0, 1, 0]);
+    story.want(1, 1);
+    story.run("putter", Run::default());
+    story.expect_done(2);
+}
+
+#[test]
+fn a_line_weighs_as_much_as_the_escrows_that_were_open_as_it_grew() {
+    let (mut story, [outer, inner]) = nested();
+    let weighs = |story: &Story, name, weight| {
+        story.delivery(name, |it| it.label.enclosure.line_weight() == weight)
+    };
+    story.run("d", Run::spawning([at(1, "e")]));
+    assert!(weighs(&story, "a", 1) && weighs(&story, "e", 2));
+    [outer, inner].into_iter().for_each(|table| story.save(table));
+    story.put("e", Run::spawning([at(2, "f")]));
+    assert!(weighs(&story, "f", 1));
+}
+
+#[test]
+fn a_banks_workers_open_no_escrows_while_those_take_much_of_its_frontier() {
+    let (mut story, large) = (Story::new(), "x".repeat(200_000));
+    story.apply(0, [Command::FrontierLimit(Some(1 << 20))]);
+    story.run("first", Run::spawning([at(0, &large)]));
+    assert!(!story.banks[0].windows.news().puts_wait);
+    let table = story.put(&large, Run::spawning([at(0, "a")]));
+    assert!(story.banks[0].windows.news().puts_wait);
+    story.save(table);
+    assert!(!story.banks[0].windows.news().puts_wait);
+}
+
+#[test]
 fn a_scope_around_an_escrow_gets_its_results_once_whatever_its_fate() {
     for fate in ["firm", "paid", "void"] {
         let (mut story, table) = opened_in_a_scope([at(2, "a"), at(2, "b")]);
@@ -287,7 +332,7 @@ fn a_member_cancels_a_scope_outside_its_escrow_only_if_it_counts() {
     for is_void in [false, true] {
         let (mut story, table) = opened_in_a_scope([at(2, "a"), at(2, "b")]);
         story.run("a", Run { cancels: true, ..Run::default().emitting("proof") });
-        assert!(story.banks.iter().all(|bank| bank.cancelled.accounts().is_empty()));
+        assert!(story.is_known_void("b") && !story.is_known_void("sibling"));
         if is_void {
             story.replace_worker(1)
         } else {
@@ -304,6 +349,38 @@ fn a_member_cancels_a_scope_outside_its_escrow_only_if_it_counts() {
         story.run("then", Run::default());
         story.expect_done(4);
     }
+}
+
+#[test]
+fn a_scope_is_cancelled_from_inside_escrows_whose_tables_are_never_saved() {
+    let rivals = || [at(0, "rival"), at(0, "queued").anywhere()];
+    let inside = scope("inner", [at(0, "member")]);
+    let (mut story, _) = opened_in_a_scope(inside.chain([at(2, "second")]));
+    story.want(2, 0);
+    story.put("second", Run::spawning(rivals().into_iter().chain([at(1, "finder")])));
+    story.run("finder", Run { cancels: true, ..Run::default().emitting("proof") });
+    story.restart_all();
+    story.add_bank();
+    // Each is dropped only once those before it have been.
+    for task in ["rival", "member", "sibling"] {
+        assert!(
+            story.is_known_void(task) && (task == "sibling" || !story.is_known_void("sibling"))
+        );
+        story.give_up(task);
+    }
+    assert_eq!(story.gathered("then"), (vec!["p".into(), "proof".into()], true));
+    story.run("then", Run::default());
+    story.expect_done(5);
+}
+
+#[test]
+fn so_it_is_by_the_putter_itself() {
+    let mut story = Story::new();
+    story.run("first", Run::spawning(scope("then", [at(1, "putter")])));
+    story.put("putter", Run { cancels: true, ..Run::spawning([at(2, "a")]).emitting("proof") });
+    assert_eq!(story.gathered("then"), (vec!["proof".into()], true));
+    story.run("then", Run::default());
+    story.expect_done(3);
 }
 
 #[test]
