@@ -1,5 +1,7 @@
 //! A task's calls, each of which its worker makes on the real `Context`.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use allback::Error;
@@ -28,6 +30,8 @@ pub(crate) struct Context {
     pub depth: u32,
     #[pyo3(get)]
     pub slots: u32,
+    /// Whether it is in an escrow, or has put a table.
+    pub may_meet_saves: AtomicBool,
 }
 
 impl Context {
@@ -40,7 +44,25 @@ impl Context {
     }
 
     fn hand_in(&self, py: Python, method: Method, most_bytes: usize) -> PyResult<()> {
-        if most_bytes <= SURELY_FITS_BYTES { self.tell(py, method) } else { self.ask(py, method) }
+        let is_quick = most_bytes <= SURELY_FITS_BYTES && !self.may_wait_for_a_save(&method);
+        if is_quick { self.tell(py, method) } else { self.ask(py, method) }
+    }
+
+    /// Such a wait must be inside the call, or the task would end long before anything came of it.
+    fn may_wait_for_a_save(&self, method: &Method) -> bool {
+        match method {
+            Method::Emit(_, tables) => !tables.is_empty(),
+            Method::Spawn(child) => self.may_meet_saves.load(Relaxed) && has_goal(child),
+            _ => false,
+        }
+    }
+}
+
+fn has_goal(child: &wire::Child) -> bool {
+    match child {
+        wire::Child::Plain(_) => false,
+        wire::Child::Once(..) | wire::Child::Wait(..) => true,
+        wire::Child::Scope(_, members) => members.iter().any(has_goal),
     }
 }
 
@@ -121,10 +143,12 @@ impl Context {
 
     fn put(&self, py: Python, given: Given, inner: Vec<TableRef>) -> PyResult<TableRef> {
         let numbers = table::numbers(&inner)?;
+        self.may_meet_saves.store(true, Relaxed);
         given.put::<Table>(py, self, |given| Method::Put(given, numbers)).map(TableRef::from)
     }
 
     fn start_put(&self, py: Python, given: Given) -> PyResult<PendingTable> {
+        self.may_meet_saves.store(true, Relaxed);
         given.put(py, self, Method::StartPut).map(Held).map(PendingTable)
     }
 

@@ -28,8 +28,11 @@ pub(crate) fn serve(types: Vec<(String, String)>, run: &Bound<PyAny>) -> PyResul
     link.announce(py, &Request::Ready(types))?;
     let mut collect_at = Instant::now() + COLLECT_EVERY;
     loop {
-        if let Some((turn, Task { name, arguments, tables, depth, slots })) = link.next_task(py)? {
-            let (cx, arguments) = (Context { turn, depth, slots }, PyBytes::new(py, &arguments));
+        if let Some((turn, Task { name, arguments, tables, depth, slots, is_in_escrow })) =
+            link.next_task(py)?
+        {
+            let cx = Context { turn, depth, slots, may_meet_saves: is_in_escrow.into() };
+            let arguments = PyBytes::new(py, &arguments);
             let traceback = run.call1((cx, name, arguments, table::wrap(tables)))?.extract()?;
             link.end_task(traceback);
         }

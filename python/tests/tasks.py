@@ -805,3 +805,19 @@ class Structural(Fraction):
         return type(other) is Structural and super().__eq__(other)
 
     __hash__ = Fraction.__hash__
+
+
+@allback.task
+def hand_on_an_unsaved_table(cx, how, folder):
+    table = cx.put(bytes(5_000_000))
+    (Path(folder) / f"put-{how}").touch()
+    if how == "emit":
+        cx.emit(table)
+    else:
+        cx.spawn_once("tag", len_of_table, table)
+    (Path(folder) / f"returned-{how}").touch()
+
+
+@allback.task
+def len_of_table(cx, table):
+    cx.add("bytes", len(table))

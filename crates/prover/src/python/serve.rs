@@ -79,8 +79,8 @@ impl Link {
     ) -> Result<(), Error> {
         let tables = self.held.lend_all(task.tables.iter().cloned());
         let (name, arguments) = (task.name.clone(), task.arguments.clone().into());
-        let (depth, slots) = (cx.depth(), cx.slots());
-        self.notify(&Notice::Task(Task { name, arguments, tables, depth, slots }));
+        let (depth, slots, is_in_escrow) = (cx.depth(), cx.slots(), cx.is_in_escrow());
+        self.notify(&Notice::Task(Task { name, arguments, tables, depth, slots, is_in_escrow }));
         process.has_spoken = false;
         let result = self.obey(process, program, grace, cx);
         // A process that has taken its task has begun on it, so a crash is that task's.

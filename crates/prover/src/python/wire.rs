@@ -107,6 +107,7 @@ pub struct Task {
     pub tables: Vec<Table>,
     pub depth: u32,
     pub slots: u32,
+    pub is_in_escrow: bool,
 }
 
 #[derive(Serialize, Deserialize)]
