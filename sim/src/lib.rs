@@ -56,8 +56,8 @@ pub use service::{Delays, Service, service};
 pub use shape::Shape;
 pub use small_disks::small_disks;
 pub use storm::{
-    ESCROWS, besiege, dwindle, gamble, garble, haggle, interrupt, outage, relapse, simulate,
-    turnover, unaudited,
+    ESCROWS, LONG_SAVES, besiege, dwindle, gamble, garble, haggle, interrupt, outage, relapse,
+    simulate, turnover, unaudited,
 };
 pub use successors::successors;
 pub use swaps::swaps;

@@ -93,6 +93,8 @@ pub struct Shape {
     pub save_rate: Option<u32>,
     /// If the put of a large table may return before its save: how long that usually takes at most.
     pub early_save_time: Option<Duration>,
+    /// Whether the slowest of those saves last minutes.
+    pub has_long_saves: bool,
     /// How much may be unsaved after its put has returned, for each failure domain.
     pub unsaved_bytes: usize,
     /// The longest that a write takes on a healthy disk.
@@ -168,6 +170,7 @@ impl Default for Shape {
             bank_bandwidth: None,
             save_rate: None,
             early_save_time: None,
+            has_long_saves: false,
             unsaved_bytes: UNSAVED_BYTES,
             sync_time: ms(1),
             datagram_trouble: None,
@@ -238,6 +241,7 @@ impl Shape {
             bank_bandwidth: None,
             save_rate: None,
             early_save_time: None,
+            has_long_saves: false,
             unsaved_bytes: [UNSAVED_BYTES, 64 << 20][(seed >> 40) as usize % 2],
             spill_above: [None, Some(0), Some(0), Some(4000)][(seed >> 8) as usize % 4],
             has_deep_tables: true,

@@ -55,6 +55,7 @@ pub(crate) struct Shared {
     pub keeps_pins: Cell<bool>,
     pub save_rate: Option<u32>,
     pub early_save_time: Option<std::time::Duration>,
+    pub has_long_saves: bool,
     /// When the last of the saves of early puts so far is due to end.
     pub saves_end_at: Cell<Time>,
     /// Where a run has last ended in an escrow.
@@ -98,6 +99,7 @@ impl Shared {
             keeps_pins: Cell::default(),
             save_rate: shape.save_rate,
             early_save_time: shape.early_save_time,
+            has_long_saves: shape.has_long_saves,
             saves_end_at: Cell::default(),
             last_putter: Cell::default(),
             large_tables: RefCell::default(),

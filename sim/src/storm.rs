@@ -11,6 +11,8 @@ use crate::{Fault, Machine, Mission, Report, Shape, World, hostile, ms, one_in, 
 
 /// In a storm whose seed has this bit, large puts return early and are frequent, and faults are aimed at their putters.
 pub const ESCROWS: u64 = 1 << 63;
+/// With this one too, some of their saves last minutes.
+pub const LONG_SAVES: u64 = 1 << 62;
 
 /// Runs one seed, and prints what happens if `trace` is set.
 ///
@@ -286,6 +288,7 @@ impl Storm {
 
         let mut putters = (seed & ESCROWS != 0).then(|| Rng::with_seed(seed.rotate_left(8)));
         shape.early_save_time = putters.as_mut().map(|rng| ms(pick(rng, &[5, 60, 400, 400, 1500])));
+        shape.has_long_saves = seed & LONG_SAVES != 0;
 
         adjust(&mut shape);
         let mut world = World::new(shape);

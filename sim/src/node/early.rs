@@ -17,6 +17,8 @@ use crate::{ms, one_in};
 
 /// A verdict that waited for such a save would be late.
 const SLOWEST_SAVE: Duration = ms(9000);
+/// It outlasts every limit of the checker but that on a whole run.
+const LONG_SAVE: Duration = ms(120_000);
 
 /// The save of a table whose put has returned.
 #[derive(Clone)]
@@ -120,7 +122,8 @@ impl Identity {
     fn draw_save_time(&self) -> Duration {
         let (usual, rng) =
             (self.shared.early_save_time.unwrap_or_default(), &mut self.shared.rng());
-        if one_in(rng, 60) { SLOWEST_SAVE } else { usual.mul_f64(rng.f64()) }
+        let slowest = if self.shared.has_long_saves { LONG_SAVE } else { SLOWEST_SAVE };
+        if one_in(rng, 60) { slowest } else { usual.mul_f64(rng.f64()) }
     }
 
     async fn give_up_save(&self, table: TableId) {
