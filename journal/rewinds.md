@@ -13,7 +13,7 @@ By hand that took `cancel`, `wait`, `delete` and `resume`, and gave exact counts
 | End the old account with a hidden verdict, and then resume | It frees the disks first. But a rewind that cannot be finished has then destroyed a job whose disks might have come back. |
 | **Build an understudy, and swap in one entry** | Chosen. Until that entry nothing has changed, so there is no step at which a client must not die. The price is room for the job twice. |
 
-The [understudy](../crates/bank/src/bank/rewind.rs) is an ordinary [load](resuming.md) without a name. It names the id that it is to replace, so of two clients the later finds that it has nothing to do.
+The [understudy](../crates/bank/src/bank/rewind/understudy.rs) is an ordinary [load](resuming.md) without a name. It names the id that it is to replace, so of two clients the later finds that it has nothing to do.
 Whatever decides the job's verdict also cancels its understudy. That is all that keeps a user's cancel or a task's failure from being rewound: the home decides, in the order of its log.
 The new account keeps a list of the old ids, which moves with it when its bank retires, so a plain `wait` knows nothing of all this.
 
@@ -25,7 +25,7 @@ A reader that has had a result of the lost stretch cannot give it back, and the 
 but then only that backup or a later one of the same history will do, and a slow client may write one of the lost stretch over it. With none released, **any** backup is right, and two clients need no order between them.
 
 A job that is protected late has had results read. Its backups carry an **era**, drawn when the withholding began, and the home takes no other: they begin with all that was read, in the same order.
-A new program begins a new era, or a rewind would silently bring the old one back. The era is also why no copy of an earlier job of that name passes, whatever lies at the place.
+At first a new program began a new era, which [left the job without any backup](what-outlasts-a-rewind.md). The era is also why no copy of an earlier job of that name passes, whatever lies at the place.
 
 ## The start
 
@@ -43,7 +43,7 @@ Only the task's own code knows whether its error came from that table.
 | A flag on every path that an error takes | It would have to pass through users' code, in three languages. |
 | **Strand a job only as it would fail, if something has been written off since its account began** | Chosen. A job that lost nothing carries on. A task's own fault costs one needless rewind, and then fails the new account, which has seen no write-off. |
 
-The same holds where a task would be parked or replaced, since its job's home judges that too. A client that meets a written-off table, in a backup or among the results, strands the job at once.
+The same holds where a task would be parked or replaced, though [its job's home did not always hear of that](bugs/task-replaced-after-a-write-off.md). A client that meets a written-off table, in a backup or among the results, strands the job at once.
 
 If the home is the lost bank, nobody would know that the job was to go on, and a plain `wait` would be told that it is lost. So the first bank, which is never written off, keeps a **stand-in**: the job's record and ids.
 At first it was only told after the fact, so that no cancel depended on it. But a verdict that a cut-off home gave was then undone by its write-off, against P6. Now the home shows a verdict, and answers a cancel, only once the
@@ -81,4 +81,4 @@ What backups and a rewind cost a job of full size has not been measured.
 ## A dead worker's copy confirmed a job
 
 A client took home's word that a result's table had a copy. Home names a dead worker until it is fenced, and two workers that died together were fenced 50 ms apart. In between, the first one's task ran again, and the job was `done` with its table gone.
-Now the client asks a worker for none of the table's bytes, which that answers only if it has them. To look twice, a lease apart, would have put off every such verdict by 3 s.
+Now the client asks a worker, which [reads its copy first](bugs/done-without-evidence.md). To look twice, a lease apart, would have put off every such verdict by 3 s.

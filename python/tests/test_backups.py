@@ -122,3 +122,29 @@ def test_a_shipped_job_goes_back_with_its_lemmas_and_the_program_of_its_retry(
         assert (status.rewinds, status.counters["expanded"]) == (1, 24)
         assert sorted(job.results(), key=str) == [70, "late", "new"]
         assert len(job.lemmas()) == 23
+
+
+def test_a_program_that_comes_after_a_loss_goes_back_with_its_job_and_is_asked_for_if_it_is_lost_too(
+    tmp_path_factory: pytest.TempPathFactory, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    gate, place, dir = (tmp_path_factory.mktemp("away") / it for it in ("gate", "copy", "cluster"))
+    gate.touch()
+    with allback.LocalCluster(2, dir=dir) as cluster:
+        with allback.Client(cluster.join) as keeper:
+            protecting = keeper.with_backups(place, every=3600)
+            job = protecting.submit("job", picky, str(gate), on_failure="park")  # type: ignore[call-arg]
+            with pytest.raises(allback.JobStalled):
+                job.wait()
+        # No backup has this program. It is the old one still, so the task is parked again.
+        cluster.job("job").retry(picky)
+
+    for worker in dir.glob("worker-*"):
+        shutil.rmtree(worker)
+    with allback.LocalCluster(2, dir=dir) as cluster:
+        job = cluster.job("job")
+        job.protect(place, every=1, rewind_after=0)
+        within(60, lambda: "retry --program" in str(cluster.status()["waits"]))
+        monkeypatch.setitem(globals(), "GREETING", "new")
+        job.retry(picky)
+        within(60, lambda: job.status().verdict == "done")
+        assert (job.status().rewinds, list(job.results())) == (1, ["new", "late"])

@@ -166,6 +166,8 @@ pub struct Mission {
     pub options: JobOptions,
     /// How it updates those, each time after waiting for so long.
     pub updates: Vec<(Duration, JobOptions)>,
+    /// The same, after its suspensions or backups.
+    pub late_updates: Vec<(Duration, JobOptions)>,
 }
 
 impl Step {
@@ -200,6 +202,7 @@ impl Mission {
             puts: false,
             options: JobOptions::new(),
             updates: Vec::new(),
+            late_updates: Vec::new(),
             pins: false,
             repeats: false,
             cancels_after: None,

@@ -229,6 +229,11 @@ impl World {
         self.shared.checker().status(root).expect("the job has been submitted")
     }
 
+    /// The same for one that may have gone back to a backup.
+    pub fn latest_status(&self, root: TaskNo) -> allback_protocol::status::JobStatus {
+        self.shared.checker().latest_status(root).expect("the job has a home")
+    }
+
     /// How many slots the job that began with `root` has just now.
     pub fn slots_of(&self, root: TaskNo) -> u32 {
         let checker = self.shared.checker();

@@ -157,6 +157,8 @@ pub enum Mix {
     Nomads,
     /// Such jobs that go back to their backups by themselves, beside short ones that have no table to lose
     Survivors,
+    /// Protected jobs whose results have tables that no task reads, beside the same short ones
+    Keepsakes,
     /// Jobs that have owners, deadlines, bills, sticky keys and pools, beside short ones
     Service,
     /// The same, beside jobs of long tasks that want every slot
@@ -408,6 +410,11 @@ impl Mix {
                 let journeys = vec![Work::Trials("journey", super::survivor::trial); 3];
                 [jobs(&[Bare, Bare]), journeys].concat()
             }
+            Mix::Keepsakes => vec![
+                Work::Jobs(Bare),
+                Work::Trials("keepsake", super::keepsake::backed_up),
+                Work::Trials("keepsake", super::keepsake::protected_late),
+            ],
             Mix::Nomads => {
                 [Mix::Hoard.lanes(), vec![Work::Trials("journey", mover::trial); 2]].concat()
             }

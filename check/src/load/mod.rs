@@ -17,6 +17,7 @@ mod hoard;
 pub mod homes;
 pub mod hostile;
 mod journey;
+mod keepsake;
 mod laden;
 mod lemmas;
 mod library;

@@ -60,6 +60,7 @@ pub fn run(options: WorkerOptions, edition: Option<usize>) -> Result<()> {
         .task::<Wander>()
         .task::<Hoard>()
         .task::<Journey>()
+        .task::<super::keepsake::Keepsake>()
         .task::<Dweller>()
         .task::<Errand>()
         .task::<Glutton>()

@@ -87,6 +87,7 @@ pub const FULL: &[Scenario] = &[
         Calm(2_000), Disk(Third, Empty), Calm(8_000), Disk(Third, Empty), Crash(Leader), Calm(8_000), Disk(Third, Empty),
         Calm(20_000),
     ]),
+    scenario("keepsakes", mix(Mix::Keepsakes), 1, &[Calm(5_000), Disk(AllWorkers, Empty), Calm(3_000)]),
     // One job lasts through all of this, and no machine does. Every seat moves twice.
     scenario("nomads-calm", NOMADS, 1, &[
         Again(3, &At(0, &HandOver(Eldest, &Calm(0)))), Again(3, &At(1, &HandOver(Eldest, &Calm(0)))), Turnover(4),

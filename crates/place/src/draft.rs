@@ -47,12 +47,12 @@ impl Draft {
     /// and a place that has anything of another is refused.
     pub async fn begin(storage: &Storage, name: &str, origin: &[u8]) -> Result<Draft, PlaceError> {
         let job = Edition::job_of(origin);
-        let last = latest_number(storage, job).await?;
+        let last = latest_number(storage, Some(job)).await?;
         let nonce = getrandom::u64().map_err(|it| PlaceError::failed(storage, it))?;
         let edition = Edition { number: last.saturating_add(1), nonce, job };
         storage.put(edition.claim(), vec![name.to_owned().into()]).await?;
         // Another job may have found the place empty at the same moment.
-        if let Err(error) = latest_number(storage, job).await {
+        if let Err(error) = latest_number(storage, Some(job)).await {
             _ = storage.remove(edition.claim()).await;
             return Err(error);
         }
@@ -65,6 +65,11 @@ impl Draft {
             sections: BTreeMap::new(),
             stage: Stage::Unsealed,
         })
+    }
+
+    /// Refuses a place as [`Draft::begin`] would, but writes nothing. A job that is yet to be submitted has no `origin`.
+    pub async fn check(storage: &Storage, origin: Option<&[u8]>) -> Result<(), PlaceError> {
+        latest_number(storage, origin.map(Edition::job_of)).await.map(drop)
     }
 
     /// The edition under which its objects are to be written.
@@ -128,7 +133,7 @@ impl Draft {
     /// is still under way then fails, so this is only for a place that may be full.
     pub async fn clear_unfinished(storage: &Storage, origin: &[u8]) -> Result<bool, PlaceError> {
         let job = Edition::job_of(origin);
-        latest_number(storage, job).await?;
+        latest_number(storage, Some(job)).await?;
         clear(storage, |it| it.job == job).await
     }
 
@@ -220,9 +225,9 @@ async fn remove(
 }
 
 /// The highest number of any edition in a place, unless one is not of `job`.
-async fn latest_number(storage: &Storage, job: u64) -> Result<u64, PlaceError> {
+async fn latest_number(storage: &Storage, job: Option<u64>) -> Result<u64, PlaceError> {
     let editions = storage.editions().await?;
-    if editions.iter().any(|it| it.job != job) {
+    if editions.iter().any(|it| Some(it.job) != job) {
         return Err(PlaceError::OtherJob(storage.to_string()));
     }
     Ok(editions.iter().map(|it| it.number).max().unwrap_or(0))

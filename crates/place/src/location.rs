@@ -21,6 +21,8 @@ const CA_BUNDLE: &str = "AWS_CA_BUNDLE";
 pub struct Location {
     text: OsString,
     settings: Option<Settings>,
+    /// The process's variables when it was [pinned](Location::pinned).
+    pinned: Option<Settings>,
 }
 
 type Settings = BTreeMap<String, String>;
@@ -40,7 +42,7 @@ pub(crate) enum Address {
 
 impl<T: AsRef<OsStr>> From<T> for Location {
     fn from(text: T) -> Location {
-        Location { text: text.as_ref().into(), settings: None }
+        Location { text: text.as_ref().into(), settings: None, pinned: None }
     }
 }
 
@@ -52,6 +54,19 @@ impl Location {
     ) -> Location {
         let settings = variables.into_iter().map(|(name, value)| (name.into(), value.into()));
         Location { settings: Some(settings.collect()), ..self }
+    }
+
+    /// The same folder, whatever the working folder is later. Any other text stays as it is.
+    pub fn made_absolute(self) -> Location {
+        match self.clone().with_variables::<&str, &str>([]).resolve() {
+            Ok(Address::Folder(text)) => Location { text, ..self },
+            _ => self,
+        }
+    }
+
+    /// The same S3 server, even if the process's variables later name another. Until they do, it takes their new keys.
+    pub fn pinned(self) -> Location {
+        Location { pinned: Some(variables()), ..self }
     }
 
     pub(crate) fn resolve(self) -> Result<Address, PlaceError> {
@@ -69,7 +84,7 @@ impl Location {
             return Err(bad());
         }
         let prefix = object_store::path::Path::parse(prefix).map_err(|_| bad())?.into();
-        let mut settings = self.settings.unwrap_or_else(variables);
+        let mut settings = self.settings.unwrap_or_else(|| unless_moved(variables(), self.pinned));
         settings.retain(|_, value| !value.is_empty());
         let authorities = settings.get(CA_BUNDLE).map_or(Ok(Vec::new()), |it| read_bundle(it))?;
         settings.retain(|name, _| key(name).is_some());
@@ -109,6 +124,18 @@ pub(crate) fn key(variable: &str) -> Option<AmazonS3ConfigKey> {
     variable.starts_with("AWS_").then(|| variable.to_ascii_lowercase().parse().ok())?
 }
 
+/// The variables of `now`, unless they name another server than the `pinned` ones.
+fn unless_moved(now: Settings, pinned: Option<Settings>) -> Settings {
+    let server = |all: &Settings| {
+        let mut all = all.clone();
+        all.retain(|name, _| {
+            key(name).is_some() && ["ENDPOINT", "REGION"].iter().any(|it| name.contains(it))
+        });
+        all
+    };
+    pinned.filter(|pinned| server(pinned) != server(&now)).unwrap_or(now)
+}
+
 fn variables() -> Settings {
     let text = |it: OsString| it.into_string().ok();
     std::env::vars_os().filter_map(|(name, value)| text(name).zip(text(value))).collect()
@@ -121,4 +148,22 @@ impl fmt::Display for Address {
             Address::S3 { bucket, prefix, .. } => write!(f, "s3://{bucket}/{prefix}"),
         }
     }
+}
+
+#[test]
+fn a_place_stays_where_it_was_when_it_was_named() {
+    let here = std::env::current_dir().unwrap();
+    assert_eq!(Location::from("place").made_absolute().text, here.join("place"));
+    for text in ["s3://bucket/place", "s3:/bucket", "~/place"] {
+        assert_eq!(Location::from(text).made_absolute().text, text);
+    }
+    let settings = |server: &str, key: &str| {
+        Settings::from(
+            [("AWS_ENDPOINT_URL", server), ("AWS_ACCESS_KEY_ID", key)]
+                .map(|(name, it)| (name.into(), it.into())),
+        )
+    };
+    let pinned = || Some(settings("one", "old"));
+    assert_eq!(unless_moved(settings("one", "new"), pinned()), settings("one", "new"));
+    assert_eq!(unless_moved(settings("other", "new"), pinned()), settings("one", "old"));
 }

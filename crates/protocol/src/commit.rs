@@ -550,7 +550,7 @@ pub enum Refusal {
     /// The backup would undo the change.
     #[error("the job is going back to its last backup: try again once it has")]
     Rewinding,
-    /// A job goes back only to a copy that was made of it while it was protected, and with its present program.
+    /// A job goes back only to a copy that was made of it while it was protected.
     #[error("that copy is not one of the backups of this job")]
     NotItsBackup,
     /// To a client that waits for the job, which has this id now. It looks for them, and asks again.

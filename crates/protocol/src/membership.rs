@@ -112,6 +112,14 @@ pub struct WrittenOff {
     pub tables: BTreeSet<TableId>,
 }
 
+/// How far the cluster's write-offs had come at some time.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct WriteOffs {
+    banks: usize,
+    /// That of the membership, by which those of disks and tables are dated.
+    version: u64,
+}
+
 /// What an operator can tell the first bank to remove. Repeating an order is harmless.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Order {
@@ -153,6 +161,19 @@ impl Membership {
     /// How many banks were ever declared lost. Each starts a new recount, which has this number.
     pub fn losses(&self) -> usize {
         self.removals.values().filter(|removal| removal.is_loss()).count()
+    }
+
+    /// The latest write-offs that it tells of.
+    pub fn write_offs(&self) -> WriteOffs {
+        let versions = self.written_off_in.values().chain(self.tables_written_off_in.values());
+        WriteOffs { banks: self.losses(), version: versions.copied().max().unwrap_or(0) }
+    }
+}
+
+impl WriteOffs {
+    /// Whether the `other` has any that this lacks.
+    pub fn is_before(self, other: WriteOffs) -> bool {
+        other.banks > self.banks || other.version > self.version
     }
 }
 

@@ -101,8 +101,11 @@ pub struct JobStatus {
 /// How a job stands with its backups.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Protection {
-    /// Changes when the backups so far become useless, as they do when the job is given a new program.
+    /// Drawn at random as its protection began. It goes back only to backups that have the same.
     pub era: u64,
+    /// How many new programs it has been given while it was protected.
+    #[serde(default)]
+    pub programs: u64,
     /// Whether there is one that it can go back to.
     pub has_backup: bool,
     /// Whether it has lost something to a write-off, so that it runs no task until it has gone back.

@@ -73,7 +73,7 @@ pub use cache::{Counted, Lent, Mapped, MemoryPool, Reader, memory_pools, private
 pub use download::{Download, Piece};
 pub use early::SaveNews;
 pub use ebb::release_memory;
-pub use errands::MoveError;
+pub use errands::{Found, MoveError, Verified};
 pub use error::StoreError;
 pub use folder::{is_part_of_folder, restore_folder};
 pub use given::TableBytes;

@@ -85,6 +85,10 @@ impl Store {
 }
 
 impl Shape {
+    pub fn ids(&self) -> Vec<TableId> {
+        self.tables.iter().map(|&(table, ..)| table).collect()
+    }
+
     /// Has the tables from position `first` on listed again, unless they are. A question that fails is not put back.
     pub fn relist_from(&mut self, first: usize) {
         let contains_any = |&at: &usize| self.tables[at].1.nesting > 0;

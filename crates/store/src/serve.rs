@@ -123,6 +123,9 @@ async fn answer(
         Wish::Errand(order) => {
             busy(outgoing, Box::pin(errands::serve(node, *order)).map(Ok)).await.map(Reply::Errand)
         }
+        Wish::Vouch { digest, reads } => {
+            busy(outgoing, errands::vouch(node, table, digest, reads)).await
+        }
         Wish::Repair(save) => tokio::select! {
             outcome = arrival::receive(node, table, save, is_trusted, incoming, outgoing) => outcome,
             error = upkeep::given_up(node) => Err(error.into()),

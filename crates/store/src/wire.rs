@@ -6,6 +6,7 @@
 //! save:  Request, chunks, Step::Finish  ->      <- Reply::Saved, or Reply::Lacking and again from the chunks
 //! help:  Request, chunks, Step::End  ->      <- Reply::Received
 //! errand: Request  ->      <- Reply::Errand
+//! vouch: Request  ->      <- Reply::Saved
 //! ```
 //!
 //! Each chunk is a frame of its own. A server that is busy sends empty frames, so a client can
@@ -58,6 +59,12 @@ pub(crate) enum Wish {
     /// A save that is given up once the disk is, since home can then name another.
     Repair(Save),
     Errand(Box<Order>),
+    /// Whether it has a saved copy with this digest.
+    Vouch {
+        digest: Digest,
+        /// Whether it is to check all of that first.
+        reads: bool,
+    },
 }
 
 /// Begins one of the streams that bring the chunks of a new copy.
@@ -226,7 +233,8 @@ impl Wish {
             Wish::Get { digest, .. } => digest.len,
             Wish::Parts { ranges, .. } => ranges.len().saturating_mul(CHUNK_BYTES) as u64,
             Wish::Save(save) | Wish::Repair(save) => save.manifest.len(),
-            Wish::Unsaved { .. } => 0,
+            Wish::Vouch { digest, reads: true } => digest.len,
+            Wish::Unsaved { .. } | Wish::Vouch { .. } => 0,
             Wish::Errand(_) => allback_place::OBJECT_BYTES as u64,
         }
     }

@@ -1,7 +1,8 @@
 //! The promises of rewinds. All the accounts that a protected job goes through are one job, with one verdict.
 
-use allback_protocol::JobId;
-use allback_protocol::status::JobStatus;
+use allback_protocol::status::{JobStatus, Verdict};
+use allback_protocol::task::Output;
+use allback_protocol::{JobId, TableId};
 
 use super::Checker;
 use crate::TaskNo;
@@ -27,6 +28,33 @@ impl Checker {
         let is_counted = has_moved == (after.rewinds > before.rewinds) || self.losses() > 0;
         let why = format_args!("rewind: {before:?} has become {after:?}");
         self.demand(is_counted && after.name == before.name, why);
+    }
+
+    /// A client has looked for these `tables` of a job whose tasks have all finished.
+    pub fn looked_for(&mut self, job: JobId, tables: Vec<TableId>) {
+        self.looked_for.extend(tables.into_iter().map(|table| (job, table)));
+    }
+
+    /// Nothing else would have shown that a table of these results, offers or lemmas was lost.
+    pub fn check_confirmation(&mut self, status: &JobStatus, outputs: &[Output]) {
+        if status.protection.is_some() && status.verdict == Some(Verdict::Done) {
+            for &table in outputs.iter().flat_map(|output| &output.tables) {
+                let why = format_args!(
+                    "rewind: job {} is done, and nobody has looked for table {table}",
+                    status.id
+                );
+                self.demand(self.looked_for.contains(&(status.id, table)), why);
+            }
+        }
+    }
+
+    /// The status of a job that may have gone back.
+    pub fn latest_status(&self, root: TaskNo) -> Option<JobStatus> {
+        let first = self.job_of(root)?;
+        let ids = self.first_ids.keys().copied().chain([first]);
+        let ids = ids.filter(|&id| self.shared_first_id(id, first) && !self.is_lost(id.home()));
+        let all = ids.filter_map(|id| self.state.bank(id.home()).job_status(id, false));
+        all.max_by_key(|it| it.rewinds)
     }
 
     /// The id that a job had before any rewind.

@@ -2,11 +2,13 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use allback_protocol::commit::Request;
 use allback_protocol::goal::Lemma;
 use allback_protocol::membership::Order;
 use allback_protocol::message::{Answer, BankInfo, Query};
+use allback_protocol::settings::JobOptions;
 use allback_protocol::status::JobStatus;
 use allback_protocol::task::Output;
 use allback_protocol::{BankId, JobId, TableId, WorkerId, codec};
@@ -102,15 +104,9 @@ impl Identity {
             self.submit(mission, table.as_slice()).await?;
         }
         drop(table);
-        for (time, options) in &mission.updates {
-            self.sleep(*time).await;
-            self.shared.checker().wishing(mission.root, options);
-            let request = Request::Update(job, options.clone().into());
-            if let (_, Outcome::Ok) = self.request_of_home(request, &[]).await {
-                self.shared.checker().updated();
-            }
-        }
+        self.update(mission.root, job, &mission.updates).await;
         let job = self.suspend_now_and_then(mission.root, job, &notes).await?;
+        self.update(mission.root, job, &mission.late_updates).await;
         if let Some(time) = mission.cancels_after {
             self.sleep(time).await;
             self.shared.checker().cancelling(job);
@@ -152,6 +148,7 @@ impl Identity {
             self.check_lemmas(&search, &status, &lemmas);
             outputs.extend(lemmas.into_iter().flat_map(|lemma| lemma.results));
         }
+        self.shared.checker().check_confirmation(&status, &outputs);
         for &table in outputs.iter().flat_map(|output| &output.tables).take(3) {
             let kept = self.keep(Request::KeepOutput { job, table }).await;
             _ = self.map(&self.unless_deleted(job, kept)?).await;
@@ -164,6 +161,17 @@ impl Identity {
         }
         self.delete(job).await;
         Some(())
+    }
+
+    async fn update(&self, root: TaskNo, job: JobId, updates: &[(Duration, JobOptions)]) {
+        for (time, options) in updates {
+            self.sleep(*time).await;
+            self.shared.checker().wishing(root, options);
+            let request = Request::Update(job, options.clone().into());
+            if let (_, Outcome::Ok) = self.request_of_home(request, &[]).await {
+                self.shared.checker().updated();
+            }
+        }
     }
 
     async fn submit(&self, mission: &Mission, tables: &[Table]) -> Option<JobId> {

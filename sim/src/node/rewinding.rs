@@ -30,9 +30,9 @@ impl Identity {
             return round.await;
         }
         // A client that starts again finds its job by the id that it has written down.
-        let backup = notes.borrow().backup.clone();
-        if let Some(copy) = backup {
-            self.status(copy.cut.job).await;
+        let protected = notes.borrow().protected;
+        if let Some(job) = protected {
+            self.status(job).await;
         }
         // A rewind is not dropped half way, since the answer to a put would keep its table.
         let (mut round, mut outcome, is_over) = (pin!(round), None, Cell::new(false));
@@ -62,6 +62,7 @@ impl Identity {
         call: u64,
         notes: &RefCell<Notes>,
     ) -> Option<()> {
+        notes.borrow_mut().protected = Some(job);
         self.request_of_home(Request::Resume(Order::Protect(job)), &[]).await;
         let era = self.status(job).await?.protection?.era;
         let cut = self.cut(job, call, Mode::KeepRunning).await?;
@@ -77,21 +78,33 @@ impl Identity {
 
     /// Takes the job back to its last backup, if it is stranded or else `anyway`. Or confirms it.
     async fn rewind(&self, root: TaskNo, notes: &RefCell<Notes>, anyway: bool) -> Option<()> {
-        let copy = notes.borrow().backup.clone()?;
-        let before = self.status(copy.cut.job).await.filter(|it| it.verdict.is_none())?;
-        let protection = before.protection.as_ref()?;
+        let job = notes.borrow().protected?;
+        let before = self.status(job).await.filter(|it| it.verdict.is_none())?;
+        let (protection, backup) = (before.protection.as_ref()?, notes.borrow().backup.clone());
         // No table is missed here, but some are taken to be.
         let is_missing =
             protection.is_unconfirmed && before.rewinds < 4 && one_in(&mut self.shared.rng(), 3);
-        if protection.is_unconfirmed && !is_missing && !anyway {
-            self.request_of_home(Request::Resume(Order::Confirm(before.id)), &[]).await;
-        } else if anyway || is_missing || protection.is_stranded {
+        if let Some(copy) = backup.filter(|_| anyway || is_missing || protection.is_stranded) {
             self.shared.checker().pausing(before.id);
             self.load(root, &copy, &self.put_anew(&copy).await?, Some(before.id)).await?;
             let after = self.status(copy.cut.job).await?;
             self.shared.checker().rewound(&before, &after);
+        } else if protection.is_unconfirmed {
+            self.confirm(before.id).await;
         }
         Some(())
+    }
+
+    async fn confirm(&self, job: JobId) {
+        let mut after = None;
+        while let (_, Answer::Tables(page)) = self.ask_home(Query::TablesOf(job, after)).await {
+            after = page.last().copied();
+            self.shared.checker().looked_for(job, page);
+            if after.is_none() {
+                self.request_of_home(Request::Resume(Order::Confirm(job)), &[]).await;
+                return;
+            }
+        }
     }
 
     async fn status(&self, job: JobId) -> Option<JobStatus> {

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use allback_protocol::commit::{Refusal, Reply, Request};
+use allback_protocol::membership::WriteOffs;
 use allback_protocol::message::{Answer, Query};
 use allback_protocol::resumption::{self, Head, Loader};
 use allback_protocol::status::Verdict;
@@ -24,7 +25,9 @@ pub(super) struct Notes {
     begun: usize,
     /// A copy that is whole, and has yet to be resumed.
     copy: Option<Rc<Copy>>,
-    /// The last copy of a protected job.
+    /// The job, once it may be protected.
+    pub protected: Option<JobId>,
+    /// The last copy of that.
     pub backup: Option<Rc<Copy>>,
 }
 
@@ -33,6 +36,13 @@ pub(super) struct Copy {
     pub cut: CutId,
     pub mode: Mode,
     pub pages: Vec<Page>,
+}
+
+/// The new table for each of a copy's.
+pub(super) struct Import {
+    tables: BTreeMap<TableId, Table>,
+    /// Those from before the first was put.
+    write_offs: WriteOffs,
 }
 
 impl Identity {
@@ -150,13 +160,16 @@ impl Identity {
             || self.shared.checker().was_deleted(job)
     }
 
-    pub(super) async fn put_anew(&self, copy: &Copy) -> Option<BTreeMap<TableId, Table>> {
+    pub(super) async fn put_anew(&self, copy: &Copy) -> Option<Import> {
+        let (_, Answer::Membership(membership)) = self.ask_home(Query::Membership).await else {
+            return None;
+        };
         let mut tables = BTreeMap::new();
         for old in tables_of(&copy.pages) {
             self.shared.checker().busy_for(copy.cut.job, ms(0));
             tables.insert(old, self.put().await?);
         }
-        Some(tables)
+        Some(Import { tables, write_offs: membership.write_offs() })
     }
 
     /// Gives nothing if a late request of an earlier try has got in the way, or a bank was lost.
@@ -164,7 +177,7 @@ impl Identity {
         &self,
         root: TaskNo,
         copy: &Copy,
-        tables: &BTreeMap<TableId, Table>,
+        Import { tables, write_offs }: &Import,
         rewinds: Option<JobId>,
     ) -> Option<JobId> {
         let Some(Page::Job(record)) = copy.pages.first() else { return None };
@@ -175,6 +188,7 @@ impl Identity {
             call: if rewinds.is_some() { self.shared.rng().u64(..) } else { copy.id },
             program: None,
             options: Default::default(),
+            write_offs: *write_offs,
         });
         let (held, mut job) = (Vec::from_iter(tables.values().cloned()), None);
         if rewinds.is_none() {

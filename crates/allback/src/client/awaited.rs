@@ -42,7 +42,7 @@ impl Awaited {
         else {
             return Err(Refusal::NoSuchJob.into());
         };
-        Ok(Unread::page(&Job::submitted(&client, id, ""), page))
+        Ok(Unread::page(&Job::submitted(&client, id, ""), from, page))
     }
 }
 

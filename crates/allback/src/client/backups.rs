@@ -7,11 +7,13 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use allback_place::{Location, PlaceError, Saved, Storage};
+use allback_place::{Draft, Location, PlaceError, Saved, Storage};
 use allback_protocol::JobId;
 use allback_protocol::commit::Refusal;
+use allback_protocol::message::Query;
 use allback_protocol::resumption::Order;
 use allback_protocol::status::{JobStatus, Need};
+use tokio::time::timeout;
 
 use super::suspend::origin;
 use super::{Client, Job};
@@ -39,7 +41,7 @@ impl Backups {
 
     /// One backup at once, and another this long after the end of each. The place is a folder or an S3 address.
     pub fn new(to: impl Into<Location>, every: Duration) -> Backups {
-        Backups { to: to.into(), every, rewind_after: Backups::REWIND_AFTER }
+        Backups { to: to.into().made_absolute(), every, rewind_after: Backups::REWIND_AFTER }
     }
 
     /// How long the job waits for a table without a copy, in place of [`Backups::REWIND_AFTER`].
@@ -91,25 +93,26 @@ impl Client {
         Client(self.0.clone(), self.1, self.2.clone(), Some(backups.into()))
     }
 
-    /// Refuses this client's place for backups if it cannot be reached, or has the copy of any job but that of this `name`.
+    /// Refuses this client's place for backups if it cannot be reached, or has anything of any job but that of this `name`.
     /// That job is looked up, unless its origin is `known`. A place that is only full may still serve for a rewind.
     pub(super) fn check_place(&self, name: &str, known: Option<Vec<u8>>) -> Result<(), Error> {
         let Some(backups) = &self.3 else { return Ok(()) };
         let storage = self.0.background.wait(Storage::create(backups.to.clone()))?;
-        let saved = match self.0.background.wait(Saved::open(&storage)) {
-            Err(PlaceError::Empty(_) | PlaceError::Damaged { .. }) => return Ok(()),
-            saved => saved?,
-        };
+        match self.0.background.wait(Saved::open(&storage)) {
+            Ok(_) | Err(PlaceError::Empty(_) | PlaceError::Damaged { .. }) => {}
+            Err(error) => return Err(error.into()),
+        }
+        match self.0.background.wait(Draft::check(&storage, None)) {
+            Err(PlaceError::OtherJob(_)) => {}
+            unused => return Ok(unused?),
+        }
         let own = match known.ok_or(()).or_else(|()| Ok(origin(&self.job(name)?.latest.lock()))) {
             Err(Error::Refused(
                 Refusal::NoSuchJob | Refusal::Lost(_) | Refusal::PerhapsLost(_),
             )) => None,
             origin => Some(origin?),
         };
-        match own.is_some_and(|it| saved.is_of(&it)) {
-            true => Ok(()),
-            false => Err(PlaceError::OtherJob(storage.to_string()).into()),
-        }
+        Ok(self.0.background.wait(Draft::check(&storage, own.as_deref()))?)
     }
 }
 
@@ -132,16 +135,21 @@ impl Job {
             .with_backups(backups.clone())
             .check_place(&status.name, Some(origin(&status)))?;
         self.client.tell_home(Order::Protect(self.id))?;
-        self.start_keepers(backups.into())
+        self.start_keepers(&backups)
     }
 
     /// Does that for a job that its client has just submitted or resumed, if the client is one [with backups](Client::with_backups).
     pub(super) fn with_its_backups(self) -> Result<Job, Error> {
-        self.client.3.clone().map_or(Ok(()), |backups| self.start_keepers(backups)).map(|()| self)
+        self.client
+            .3
+            .as_deref()
+            .map_or(Ok(()), |backups| self.start_keepers(backups))
+            .map(|()| self)
     }
 
     /// A backup waits for a table that is lost, so another thread must watch for that.
-    fn start_keepers(&self, backups: Arc<Backups>) -> Result<(), Error> {
+    fn start_keepers(&self, backups: &Backups) -> Result<(), Error> {
+        let backups = Arc::new(Backups { to: backups.to.clone().pinned(), ..*backups });
         let steps: [(&str, Step); 2] =
             [("backups", Keeper::back_up_if_due), ("rewinds", Keeper::rewind_if_due)];
         for (name, step) in steps {
@@ -162,34 +170,49 @@ type Step = fn(&Keeper, &mut Pace, JobStatus);
 /// When a thread of a [`Keeper`] is next to act.
 #[derive(Default)]
 struct Pace {
-    /// When its last try ended, how long it is to rest after that, and in which era that was.
-    rest: Option<(Instant, Duration, Option<u64>)>,
+    /// When its last try ended, how long it is to rest after that, and in which era and with which program that was.
+    rest: Option<(Instant, Duration, Option<(u64, u64)>)>,
     /// When the job was first and last seen to wait for a table, under this id.
     starved: Option<(JobId, Instant, Instant)>,
 }
 
 impl Pace {
-    fn rests(&self, era: Option<u64>) -> bool {
-        self.rest.is_some_and(|(since, time, then)| then == era && since.elapsed() < time)
+    fn rests(&self, now: Option<(u64, u64)>) -> bool {
+        self.rest.is_some_and(|(since, time, then)| then == now && since.elapsed() < time)
     }
 }
 
 impl Keeper {
     fn repeat(&self, step: Step) {
         let mut pace = Pace::default();
-        while !self.has_left() {
-            match self.job.status() {
+        while let Some(status) = self.look(false, Duration::MAX) {
+            match status {
                 Ok(status) if status.verdict.is_none() => step(self, &mut pace, status),
                 Ok(_) | Err(Error::Refused(Refusal::NoSuchJob)) => return,
                 Err(error) => return self.warn(format_args!("it is no longer backed up: {error}")),
             }
-            _ = self.job.wait_timeout(LOOK_EVERY);
+            self.look(true, LOOK_EVERY);
         }
     }
 
+    /// Gives nothing after that `time`, or once the client has left. Its question would else have the client join again.
+    fn look(&self, wait: bool, time: Duration) -> Option<Result<JobStatus, Error>> {
+        let (client, job) = (&self.job.client.0, self.job.id);
+        let mut has_left = client.has_left.subscribe();
+        let answer = client.background.wait(async {
+            tokio::select! {
+                biased;
+                _ = has_left.wait_for(|&has_left| has_left) => None,
+                answer = timeout(time, client.homes.ask(Query::Job { job, wait })) => answer.ok(),
+            }
+        });
+        Some(answer?.and_then(|it| self.job.note(it)))
+    }
+
     fn back_up_if_due(&self, pace: &mut Pace, status: JobStatus) {
-        let era = status.protection.as_ref().map(|it| it.era);
-        if pace.rests(era)
+        // Until a backup has a new program, only the cluster's disks do.
+        let stage = status.protection.as_ref().map(|it| (it.era, it.programs));
+        if pace.rests(stage)
             || status.protection.is_some_and(|it| it.is_stranded || it.is_unconfirmed)
         {
             return;
@@ -200,16 +223,18 @@ impl Keeper {
             latest.id == status.id && latest.verdict.is_none() && !self.has_left()
         };
         let on_fault = |fault: &_| job.client.note_fault(status.id, fault);
-        let outcome = match era {
+        let outcome = match stage {
             None => job.client.tell_home(Order::Protect(job.id)),
-            Some(era) => (job.client.copy_job(job.name(), to.clone(), None, &is_wanted, &on_fault))
-                .and_then(|_| job.client.tell_home(Order::BackedUp(job.id, era))),
+            Some((era, _)) => {
+                (job.client.copy_job(job.name(), to.clone(), None, &is_wanted, &on_fault))
+                    .and_then(|_| job.client.tell_home(Order::BackedUp(job.id, era)))
+            }
         };
         let rest = match outcome {
             Ok(()) => *every,
             Err(Error::Refused(Refusal::Rewinding)) => Duration::ZERO,
             Err(error) => {
-                if job.status().is_ok() && is_wanted() {
+                if self.look(false, Duration::MAX).is_some_and(|it| it.is_ok()) && is_wanted() {
                     self.complain(format!(
                         "a backup has failed, and any earlier one stays: {error}"
                     ));
@@ -217,7 +242,7 @@ impl Keeper {
                 RETRY_AFTER.min(*every)
             }
         };
-        pace.rest = Some((Instant::now(), rest, era));
+        pace.rest = Some((Instant::now(), rest, stage));
     }
 
     fn rewind_if_due(&self, pace: &mut Pace, status: JobStatus) {
@@ -248,7 +273,7 @@ impl Keeper {
 
     /// Whether the job waits for a table without a copy, and has for long enough.
     fn has_starved(&self, pace: &mut Pace, status: &JobStatus) -> bool {
-        self.job.client.tell_of_missing(status.id);
+        self.job.client.0.homes.confirmations.tell_of_missing(&self.job.client, status.id);
         let waits = self.job.client.waits(status.id).unwrap_or_default();
         if !waits
             .iter()

@@ -11,6 +11,7 @@ use allback_protocol::BankId;
 use allback_protocol::commit::Refusal;
 use allback_protocol::message::{Answer, Query};
 use allback_protocol::names::{Matter, Shelf};
+use allback_protocol::status::JobStatus;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
@@ -80,7 +81,8 @@ impl Homes {
         if let Answer::Refused(refusal) = answer { Err(refusal.into()) } else { Ok(answer) }
     }
 
-    /// Like [`Homes::ask`], and says which bank has answered.
+    /// Like [`Homes::ask`], and says which bank has answered. Every way to wait for a job comes through here, and so
+    /// has its tables looked for.
     pub async fn ask_and_tell(&self, query: Query) -> Result<(BankId, Answer), Error> {
         let (topic, obvious) = match query.matter().unwrap_or(Matter::Jobs(BankId::FIRST)) {
             Matter::Name(name) => (Topic::Names(name.shelf()), BankId::FIRST),
@@ -93,6 +95,16 @@ impl Homes {
                 Err(Error::Refused(Refusal::Unconfirmed(job))) => {
                     self.confirmations.begin(job);
                     sleep(IN_TRANSIT).await;
+                }
+                // Whoever only polls a job waits for it too.
+                Ok(Answer::Jobs(jobs)) if matches!(query, Query::Job { .. }) => {
+                    let is_unconfirmed = |it: &&JobStatus| {
+                        it.protection.as_ref().is_some_and(|it| it.is_unconfirmed)
+                    };
+                    jobs.iter()
+                        .filter(is_unconfirmed)
+                        .for_each(|it| self.confirmations.begin(it.id));
+                    return Ok((bank, Answer::Jobs(jobs)));
                 }
                 answer => return Ok((bank, answer?)),
             }

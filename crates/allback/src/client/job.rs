@@ -28,7 +28,7 @@ use crate::{Error, TableRef, payload};
 /// How long a wait that has timed out gives a busy bank to say how the job is.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// Workers hear of a new program in a fraction of this. A parked task that came sooner would meet the old one.
-const NEWS_LAG: Duration = Duration::from_millis(250);
+pub(super) const NEWS_LAG: Duration = Duration::from_millis(250);
 
 /// A submitted job. The job runs whether or not anyone holds this, and is kept until it is deleted.
 #[derive(Clone)]
@@ -73,12 +73,24 @@ pub struct Unread {
     job: Job,
     pub(super) output: Output,
     tables: Arc<ResultTables>,
+    /// How many of its job's results come before it.
+    number: u64,
+    /// Some of its page, as that was fetched again after a rewind.
+    renewed: Arc<Mutex<Vec<Unread>>>,
 }
 
 impl Unread {
-    pub(super) fn page(job: &Job, page: Vec<Output>) -> Vec<Unread> {
-        let unread = |(output, tables)| Unread { job: job.clone(), output, tables };
-        ResultTables::share_out(page).into_iter().map(unread).collect()
+    /// A `page` of a job's results, which follows the first `from`.
+    pub(super) fn page(job: &Job, from: u64, page: Vec<Output>) -> Vec<Unread> {
+        let renewed = Arc::<Mutex<_>>::default();
+        let unread = |((output, tables), number)| Unread {
+            job: job.clone(),
+            output,
+            tables,
+            number,
+            renewed: renewed.clone(),
+        };
+        ResultTables::share_out(page).into_iter().zip(from..).map(unread).collect()
     }
 
     /// Whether reading it waits for the cluster.
@@ -88,7 +100,29 @@ impl Unread {
 
     /// The result.
     pub fn read<T: Serialize + DeserializeOwned>(&self) -> Result<T, Error> {
-        let Unread { job, output, tables } = self;
+        match self.decode() {
+            Err(Error::Refused(Refusal::NoSuchTable)) => self.renew()?.decode(),
+            result => result,
+        }
+    }
+
+    /// The same result, of a job that has gone back since this was fetched. Its tables then have other accounts.
+    fn renew(&self) -> Result<Unread, Error> {
+        let (job, from, mut renewed) = (&self.job, self.number, self.renewed.lock());
+        let find =
+            |all: &[Unread]| all.get(from.checked_sub(all.first()?.number)? as usize).cloned();
+        if find(&renewed).is_none() {
+            let Answer::Outputs(page) = job.client.ask(Query::Outputs { job: job.id, from })?
+            else {
+                return Err(Refusal::NoSuchJob.into());
+            };
+            *renewed = Unread::page(job, from, page);
+        }
+        Ok(find(&renewed).ok_or(Refusal::NoSuchTable)?)
+    }
+
+    fn decode<T: Serialize + DeserializeOwned>(&self) -> Result<T, Error> {
+        let Unread { job, output, tables, .. } = self;
         let together = |identity: &Arc<Identity>| {
             let runtime = &job.client.0.background.runtime;
             tables.get(&output.tables, identity, runtime, |all| job.keep_all(identity, all))
@@ -257,8 +291,8 @@ impl Job {
         is_wanted: F,
     ) -> impl Iterator<Item = Result<Unread, Error>> + use<F> {
         let (job, id) = (self.clone(), self.id);
-        let open = move |answer| match answer {
-            Answer::Outputs(page) => Some(Unread::page(&job, page)),
+        let open = move |answer, from| match answer {
+            Answer::Outputs(page) => Some(Unread::page(&job, from, page)),
             _ => None,
         };
         let query = move |from| Query::Outputs { job: id, from };
@@ -279,7 +313,7 @@ impl Job {
         &self,
     ) -> impl Iterator<Item = Result<Lemma<T>, Error>> + use<T> {
         let (job, id) = (self.clone(), self.id);
-        let open = |answer| if let Answer::Lemmas(page) = answer { Some(page) } else { None };
+        let open = |answer, _| if let Answer::Lemmas(page) = answer { Some(page) } else { None };
         let lemmas = read_pages(
             self.client.clone(),
             move |from| Query::Lemmas { job: id, from },
@@ -294,10 +328,8 @@ impl Job {
         &self,
         statement: impl AsRef<[u8]>,
     ) -> Result<Option<Lemma<T>>, Error> {
-        match self.client.ask(Query::Lemma(self.id, GoalKey::of(statement.as_ref())))? {
-            Answer::Lemmas(mut page) => page.pop().map(|it| self.decode_lemma(it)).transpose(),
-            _ => Err(Refusal::NoSuchJob.into()),
-        }
+        let lemma = self.fetch_lemma(GoalKey::of(statement.as_ref()))?;
+        lemma.map(|it| self.decode_lemma(it)).transpose()
     }
 
     /// The best that its tasks have [offered](crate::Context::offer_min) under `name` so far. It is final
@@ -324,11 +356,8 @@ impl Job {
         Ok(Some(Best { value, result: to_json(&result)? }))
     }
 
-    fn note(&self, answer: Answer) -> Result<JobStatus, Error> {
+    pub(super) fn note(&self, answer: Answer) -> Result<JobStatus, Error> {
         let status = one_job(answer)?;
-        if status.protection.as_ref().is_some_and(|it| it.is_unconfirmed) {
-            self.client.0.homes.confirmations.begin(status.id);
-        }
         self.latest.lock().clone_from(&status);
         Ok(status)
     }
@@ -384,11 +413,26 @@ impl Job {
         answers.into_iter().map(handle).collect()
     }
 
+    fn fetch_lemma(&self, key: GoalKey) -> Result<Option<goal::Lemma>, Error> {
+        match self.client.ask(Query::Lemma(self.id, key))? {
+            Answer::Lemmas(mut page) => Ok(page.pop()),
+            _ => Err(Refusal::NoSuchJob.into()),
+        }
+    }
+
     fn decode_lemma<T: Serialize + DeserializeOwned>(
         &self,
         lemma: goal::Lemma,
     ) -> Result<Lemma<T>, Error> {
-        let results = lemma.results.iter().map(|it| self.decode(it)).collect::<Result<_, _>>()?;
+        let decode = |it: &goal::Lemma| it.results.iter().map(|it| self.decode(it)).collect();
+        let results = match decode(&lemma) {
+            // It was fetched before its job went back, and its tables have other accounts now.
+            Err(Error::Refused(Refusal::NoSuchTable)) if self.status()?.rewinds > 0 => {
+                self.verdict()?;
+                decode(&self.fetch_lemma(lemma.key)?.ok_or(Refusal::NoSuchTable)?)?
+            }
+            results => results?,
+        };
         Ok(Lemma { results, is_provisional: lemma.is_provisional, key: lemma.key })
     }
 
@@ -418,7 +462,7 @@ impl Job {
 fn read_pages<T>(
     client: Client,
     query: impl Fn(u64) -> Query,
-    open: impl Fn(Answer) -> Option<Vec<T>>,
+    open: impl Fn(Answer, u64) -> Option<Vec<T>>,
     is_wanted: impl Fn() -> bool,
 ) -> impl Iterator<Item = Result<T, Error>> {
     let mut read = Some(0);
@@ -434,7 +478,7 @@ fn read_pages<T>(
             }
             None
         })?;
-        match answer.map(&open) {
+        match answer.map(|it| open(it, from)) {
             Ok(Some(page)) if page.is_empty() => None,
             Ok(Some(page)) => {
                 read = Some(from + page.len() as u64);

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use allback_protocol::commit::Request;
-use allback_protocol::message::Query;
+use allback_protocol::message::{Answer, Query};
 use allback_protocol::resumption::{Head, Loader, MAX_PAGE_BYTES, Order, Progress};
 use allback_protocol::status::Verdict;
 use allback_protocol::suspension::records::{self, Page};
@@ -34,6 +34,7 @@ pub(crate) struct Load<'a> {
 
 impl<'a> Load<'a> {
     /// Finds out what has come of a copy under `job.name`. It changes nothing before the first page is added.
+    /// Call it before the copy's tables are imported.
     pub fn new(
         client: &'a Client,
         copy: u64,
@@ -43,7 +44,11 @@ impl<'a> Load<'a> {
     ) -> Result<Load<'a>, Error> {
         check_name(&job.name)?;
         let options = client.job_options();
-        let head = Head { copy, job, call: new_call()?, program, options, rewinds };
+        // Any bank will do: one that is behind only makes the job go back once more, if a task of it fails.
+        let (_, answer) = client.0.background.wait(client.0.banks.ask_any(Query::Membership))?;
+        let Answer::Membership(membership) = answer else { return Err(Error::Protocol) };
+        let write_offs = membership.write_offs();
+        let head = Head { copy, job, call: new_call()?, program, options, rewinds, write_offs };
         let (name, loader) = (head.job.name.clone(), Loader::new(head));
         let mut load = Load { client, name, loader, reminder: JoinSet::new() };
         load.catch_up(&Handles::new())?;

@@ -5,15 +5,20 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use allback_place::{Location, PlaceError, Saved, Storage};
+use allback_protocol::commit::Request;
+use allback_protocol::names::Matter;
 use allback_protocol::settings::{JobOptions, JobSettings};
 use allback_protocol::status::{JobStatus, Verdict};
 use allback_protocol::suspension::records::{self, Page};
 use allback_protocol::tables::Likeness;
-use allback_protocol::{BankId, TableId};
+use allback_protocol::{BankId, JobId, TableId};
+use allback_store::{MoveError, StoreError, Verified};
 
+use super::homes::until_at_home;
+use super::job::NEWS_LAG;
 use super::loading::Load;
 use super::suspend::{origin, origin_of};
-use super::{Client, Job};
+use super::{Client, Job, forward};
 use crate::node::{Identity, import_tables};
 use crate::{Error, Refusal, TableRef, payload};
 
@@ -69,9 +74,26 @@ impl Client {
             if !load.may_begin() {
                 return Ok(false);
             }
+            if job.protection.as_ref().is_some_and(|it| it.programs > record.amendments.programs) {
+                self.check_program(identity, job.id)?;
+            }
             build(self, identity, saved, load, record, None)?;
             Ok(self.job_with_id(job.id)?.id() != job.id)
         })
+    }
+
+    /// Errs unless the program that a job was last given can be read. With that lost, it would go back again and again.
+    fn check_program(&self, identity: &Arc<Identity>, job: JobId) -> Result<(), Error> {
+        let program = until_at_home(|| {
+            let home = self.locate(Matter::Jobs(job.home()))?;
+            identity.request_table(forward(home, &Request::KeepProgram(job))?)
+        })?;
+        match identity.find_copies(&[program.account()], &Verified::default())? {
+            Err(MoveError::NoCopy(_) | MoveError::Table(StoreError::Lost(_))) => Err(Error::NotResumed(
+                "its new program was lost before a backup had it: repeat `allback retry --program`".into(),
+            )),
+            found => Ok(found.map(drop)?),
+        }
     }
 
     /// Starts over after a fence, and when a later copy has replaced the one that was being read.
@@ -174,6 +196,10 @@ fn build(
             job.set_program(program, true).or_else(|it| load.abandon().and(Err(it)))?;
         }
         load.add(page, handle, keeps)?;
+    }
+    // The job may have a later program than its tasks carry, and workers must hear so before any of those starts.
+    if is_shipped && program.is_none() {
+        std::thread::sleep(NEWS_LAG);
     }
     load.finish()
 }

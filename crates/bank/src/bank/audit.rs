@@ -261,6 +261,7 @@ impl Bank {
         );
         self.jobs
             .shares()
+            .chain(self.stand_ins.shares())
             .for_each(|(job, share)| all(&mut once(share), Spot::Result(job), unknown));
         all(&mut self.loads.shares(), Spot::Load, unknown);
         self.suspensions.shares().for_each(|(job, it)| all(&mut once(it), Spot::Cut(job), unknown));

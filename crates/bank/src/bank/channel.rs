@@ -99,7 +99,7 @@ pub(super) enum Item {
     /// About a job that is being resumed.
     Embargo(super::resume::Embargo),
     /// About the [stand-in](super::rewind) for a protected job.
-    Rewind(super::rewind::Message),
+    Rewind(super::rewind::stand_ins::Message),
     /// From its home: the [escrow](super::escrows) can no longer be void. [`Item::Forget`] follows.
     Firm(EscrowId),
     /// To its home: make the escrow void, unless it has a fate.
@@ -161,9 +161,8 @@ impl Item {
             Item::RemovalMessage(message) => message.credit_held(),
             Item::HeldBack(share) => vec![share.credit()],
             Item::SeenKeys(message) => Vec::from_iter(message.share().map(Share::credit)),
-            Item::Owners(..) | Item::ForgetGoals(_) | Item::Names(_) | Item::Rewind(_) => {
-                Vec::new()
-            }
+            Item::Rewind(message) => Vec::from_iter(message.share().map(Share::credit)),
+            Item::Owners(..) | Item::ForgetGoals(_) | Item::Names(_) => Vec::new(),
             Item::Pause(_) | Item::Dropping(_) | Item::SuccessElsewhere(..) => Vec::new(),
             Item::Spread(..) | Item::Suspension(..) | Item::Deleted(_) | Item::Forgotten(_) => {
                 Vec::new()

@@ -9,10 +9,12 @@ use super::Bank;
 use super::channel::{BATCH_BYTES, Item};
 use super::early_results::Early;
 use super::escrows;
+use super::rewind::doubts;
 use super::task_report::TaskReport;
 
 impl Bank {
-    pub(super) fn send_home(&mut self, report: TaskReport) {
+    pub(super) fn send_home(&mut self, mut report: TaskReport) {
+        doubts::date(self, &mut report);
         report.job.inspect(|&job| self.parts.stir(job));
         let Some(mut report) = escrows::pass(self, report) else { return };
         if report.early.is_some() {
@@ -85,13 +87,14 @@ impl Bank {
     }
 
     /// Files a report's contents, and only then takes its share back.
-    fn file_for_job(&mut self, mut report: TaskReport) {
+    fn file_for_job(&mut self, report: TaskReport) {
         let job = report.share.account();
         if !self.jobs.contains(job) {
             return self.file_for_cleanup(report);
         }
+        let Some(mut report) = doubts::weigh(self, report) else { return };
         if let Some(reason) = self.jobs.file(&mut report, &self.rules)
-            && !super::rewind::strand_if_in_doubt(self, job)
+            && !doubts::strand_if_in_doubt(self, job)
         {
             self.end_early(job, Verdict::Failed { reason });
         }

@@ -275,6 +275,7 @@ impl Job {
             shared,
             rewinds,
             era: protection.as_ref().map(|it| it.era),
+            amendments: protection.as_ref().map(|it| it.amendments).unwrap_or_default(),
         }
     }
 
@@ -310,6 +311,15 @@ impl Job {
 
     pub(super) fn resumed(&self) -> Option<Resumed> {
         self.resumed
+    }
+
+    pub(super) fn patience_ms(&self) -> Option<u64> {
+        self.patience_ms
+    }
+
+    /// Whether its account is open, or it may yet go on in another.
+    fn may_go_on(&self) -> bool {
+        self.verdict().is_none() || self.is_in_suspense()
     }
 
     pub fn outputs(&self) -> &Outputs {
@@ -384,7 +394,6 @@ impl Job {
         self.marks += report.marks;
         self.tally.merge(report.tally);
         self.counters.merge(&report.counters);
-        self.slot_us = self.slot_us.saturating_add(report.slot_us);
         if self.lacks_room && more > 0 {
             return Some(Limit::Room);
         }
@@ -618,7 +627,7 @@ impl Jobs {
         }
         self.bytes += job.bytes();
         self.running += usize::from(job.verdict().is_none());
-        self.awaited.extend((job.patience_ms.is_some() && job.verdict().is_none()).then_some(id));
+        self.awaited.extend((job.patience_ms.is_some() && job.may_go_on()).then_some(id));
         self.by_id.insert(id, job);
         self.news.push(id);
     }
@@ -647,7 +656,7 @@ impl Jobs {
     /// The running jobs that end with their clients, each with its patience and its age.
     pub fn awaited(&self, now_ms: u64) -> impl Iterator<Item = (JobId, u64, u64)> {
         self.awaited.iter().filter_map(move |&id| {
-            let job = self.get(id).filter(|job| job.fate().is_none())?;
+            let job = self.get(id).filter(|job| job.fate().is_none() || job.is_in_suspense())?;
             Some((id, job.patience_ms?, job.age_ms(now_ms)))
         })
     }
@@ -663,6 +672,7 @@ impl Jobs {
     /// fail, says why.
     pub(super) fn file(&mut self, report: &mut TaskReport, rules: &Rules) -> Option<String> {
         let id = report.share.account();
+        self.add_cost(id, std::mem::take(&mut report.slot_us));
         let job = self.by_id.get_mut(&id)?;
         let (others, before) = (self.bytes - job.bytes(), job.grown_bytes());
         let offers = job.offers.file(report);
@@ -682,7 +692,9 @@ impl Jobs {
         self.by_id.entry(id).and_modify(|job| job.shared.merge(more));
     }
 
+    /// The runs of an account that has been replaced still count for its job.
     pub(super) fn add_cost(&mut self, id: JobId, slot_us: u64) {
+        let id = self.current(id);
         self.by_id.entry(id).and_modify(|job| job.slot_us = job.slot_us.saturating_add(slot_us));
     }
 
@@ -716,7 +728,9 @@ impl Jobs {
         };
         (job.phase, job.unix_ms.1) = (Phase::Over(verdict), Some(unix_ms));
         self.running -= 1;
-        self.awaited.remove(&id);
+        if !job.may_go_on() {
+            self.awaited.remove(&id);
+        }
         self.announcement(id)
     }
 
@@ -767,12 +781,17 @@ impl Programs<'_> {
         let job = self.0.get(id).ok_or(Refusal::NoSuchJob)?;
         if !job.first_task.kind.is_shipped(&job.first_task.type_name) {
             return Err(Refusal::NotShipped);
-        } else if job.verdict().is_none() {
+        } else if job.may_go_on() {
             let table = shares.pop().ok_or(Refusal::NoSuchTable)?;
-            self.0.news.push(id);
-            shares.extend(self.change(id, |offers| offers.set_program(table, extent)));
+            shares.extend(self.replace(id, table, extent));
         }
         Ok(())
+    }
+
+    /// The same for a job that is known to take one.
+    pub fn replace(self, id: JobId, table: Share, extent: Extent) -> Vec<Share> {
+        self.0.news.push(id);
+        self.change(id, |offers| offers.set_program(table, extent))
     }
 
     pub fn split(self, id: JobId, ledger: &mut Ledger) -> Result<(Share, Extent), Refusal> {

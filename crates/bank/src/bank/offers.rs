@@ -86,6 +86,12 @@ impl Offers {
         self.0.values().flat_map(|offer| &offer.tables)
     }
 
+    /// The tables of all but the job's program.
+    pub(super) fn tables_of_tasks(&self) -> impl Iterator<Item = TableId> {
+        let offers = self.0.values().filter(|offer| offer.bound.name != PROGRAM);
+        offers.flat_map(|offer| &offer.tables).map(Share::account)
+    }
+
     pub(super) fn share_of(&mut self, table: TableId) -> Option<&mut Share> {
         self.0.values_mut().flat_map(|offer| &mut offer.tables).find(|it| it.account() == table)
     }

@@ -19,6 +19,7 @@ use super::identities::Identity;
 use super::jobs::FirstTask;
 use super::pins::Pin;
 use super::remote_call::Purpose;
+use super::rewind::stand_ins;
 use super::task::Task;
 use super::{Bank, Effect, escrows, homes, resume, rewind, settings};
 
@@ -62,8 +63,11 @@ impl Bank {
 
     pub(super) fn serve_reader(&mut self, request: Request) -> Effect {
         let nobody = WorkerId::reader(self.id);
-        let served = self.serve_at_home(nobody, request, u64::MAX, &mut Vec::new());
-        Effect::Replied(served.map_or_else(Reply::Refused, |(reply, _)| reply))
+        let changes_stand_in = stand_ins::are_changed_by(self, &request);
+        match self.serve_at_home(nobody, request, u64::MAX, &mut Vec::new()) {
+            Ok(_) if changes_stand_in => Effect::ChangedStandIn,
+            served => Effect::Replied(served.map_or_else(Reply::Refused, |(reply, _)| reply)),
+        }
     }
 
     /// Each client has a limit, but it could join many times, or hide its references inside tables.
@@ -128,7 +132,8 @@ impl Bank {
         shares: &mut Vec<Share>,
     ) -> Result<(Reply, Option<Share>), Refusal> {
         homes::check(self, request.matter().unwrap_or(Matter::Jobs(BankId::FIRST)))?;
-        rewind::redirect(self, &mut request)?;
+        rewind::ids::resolve_request(self, &mut request);
+        rewind::admit(self, &request)?;
         let with = |share: Share, extent| (Reply::Table(share.account(), extent), Some(share));
         let reply = match request {
             Request::Submit {
@@ -181,10 +186,9 @@ impl Bank {
                 return Err(homes::why_missing(self, job));
             }
             Request::Cancel(job) => {
-                self.end_early(job, Verdict::Cancelled);
-                rewind::reveal(self, job, Some(Verdict::Cancelled));
+                rewind::end(self, job, Verdict::Cancelled);
                 // The client asks again. If this bank is written off meanwhile, it so cancels the stand-in.
-                if rewind::has_stand_in(self, job) {
+                if stand_ins::exists_for(self, job) {
                     return Err(Refusal::Elsewhere(self.id));
                 }
                 Reply::Ok
@@ -203,6 +207,7 @@ impl Bank {
             }
             Request::Retry(job) => {
                 super::suspend::outdate(self, job);
+                rewind::amend(self, job, |it| &mut it.retries);
                 self.retry_parked(job)?
             }
             Request::SetProgram { job, .. }
@@ -214,7 +219,7 @@ impl Bank {
                 self.changes.note(Subject::Program(job), self.position);
                 self.jobs.programs().set(job, extent, shares)?;
                 resume::note_new_program(self, job);
-                rewind::begin_era(self, job);
+                rewind::amend(self, job, |it| &mut it.programs);
                 self.parts.stir(job);
                 super::suspend::outdate(self, job);
                 Reply::Ok
@@ -225,7 +230,7 @@ impl Bank {
             }
             Request::Update(job, options) => {
                 let reply = settings::update(self, job, &options)?;
-                rewind::tell_first_bank(self, job);
+                stand_ins::renew(self, job);
                 reply
             }
             Request::Delete(job) => self.delete(job)?,
@@ -327,7 +332,7 @@ impl Bank {
     pub(super) fn desert(&mut self, job: JobId, seconds: u64) {
         if !self.has_parted_with_tables() {
             let reason = format!("the client of its `run` has been gone for {seconds} s");
-            self.end_early(job, Verdict::Failed { reason });
+            rewind::end(self, job, Verdict::Failed { reason });
         }
     }
 

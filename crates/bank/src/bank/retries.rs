@@ -20,6 +20,7 @@ use super::channel::Item;
 use super::escrows::{self, Fate};
 use super::jobs::Job;
 use super::queues::banks_that_run;
+use super::rewind::doubts::{self, Doubt};
 use super::task::Task;
 use super::task_report::{Failure, TaskReport};
 
@@ -155,14 +156,12 @@ impl Bank {
     pub(super) fn go_on(&mut self, next: Next, mut task: Task) {
         escrows::shed(self, &mut task);
         let (job, fate) = (task.job(), task.escrow().map(|escrow| (escrow, self.fate(escrow))));
-        if next == Next::End && super::rewind::strand_if_in_doubt(self, job) {
-            return self.drop_task(task);
-        }
         let history = task.history.get_or_insert_default();
         match next {
             Next::End if history.replacement == Some(Replacement::Named) => {
                 history.replacement = Some(Replacement::Due);
                 history.tries.forgive();
+                doubts::raise(self, &mut task);
                 self.aim(task, true);
             }
             // A task that may turn out never to have been spawned cannot fail its job, or be parked.
@@ -210,12 +209,17 @@ impl Bank {
             }
             Next::End if self.jobs.get(job).is_some_and(Job::parks) => {
                 (history.next, task.since) = (Some(Next::Pardon), self.events.now());
+                // One that a load brings was judged when it was first parked.
+                if !self.loads.contains(job) {
+                    doubts::raise(self, &mut task);
+                }
                 self.queues.set_aside.park(&mut self.parts, task);
             }
             Next::End => {
                 let failure = Failure { errors: 0, error: std::mem::take(&mut history.error) };
                 let job = self.abandon(task);
-                self.send_home(TaskReport { failure: Some(failure), ..TaskReport::empty(job) });
+                let (failure, doubt) = (Some(failure), Some(Doubt::Raised));
+                self.send_home(TaskReport { failure, doubt, ..TaskReport::empty(job) });
             }
         }
     }

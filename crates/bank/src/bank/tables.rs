@@ -168,6 +168,9 @@ impl Bank {
                 self.channels.with(worker.bank).push(Lane::Work, &Item::RemoteCall(answer));
             }
             RemoteCall::Request(forwarded) => super::homes::forwarding::answer(self, *forwarded),
+            RemoteCall::Reply(client, ..) if self.directory.successor(client.bank) != self.id => {
+                self.channels.with(client.bank).push(Lane::Work, &Item::RemoteCall(remote_call))
+            }
             RemoteCall::Reply(client, purpose, reply, tables) => {
                 let mut tables = tables.into_iter().map(|it| (it, Extent::default())).collect();
                 if let Some(identity) = self.identities.live.get_mut(&client) {

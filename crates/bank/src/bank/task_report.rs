@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::early_results::Early;
 use super::results::{bytes_in_scope, split_off};
+use super::rewind::doubts::Doubt;
 use super::task::Task;
 
 /// News for the home of a job or scope. It holds a share, so the closing cannot overtake it.
@@ -44,6 +45,8 @@ pub(crate) struct TaskReport {
     pub is_expendable: bool,
     /// If it is not to be filed on arrival, because its run may yet turn out not to count.
     pub early: Option<Early>,
+    #[serde(default)]
+    pub doubt: Option<Doubt>,
 }
 
 /// A task that erred too often, or with no `errors`, one that cannot run at all.
@@ -87,6 +90,7 @@ impl TaskReport {
             ending: None,
             is_expendable: false,
             early: None,
+            doubt: None,
         }
     }
 
@@ -98,7 +102,10 @@ impl TaskReport {
 
     /// Whether it may be added up with others.
     pub fn has_only_counts(&self) -> bool {
-        self.outputs.is_empty() && self.failure.is_none() && self.ending.is_none()
+        self.outputs.is_empty()
+            && self.failure.is_none()
+            && self.ending.is_none()
+            && self.doubt.is_none()
     }
 
     /// Takes such a report that goes the same way.

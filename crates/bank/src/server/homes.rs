@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use allback_protocol::BankId;
+use allback_protocol::commit::Reply;
 use allback_protocol::link::{LinkId, Time};
 use allback_protocol::membership::Removal;
 use allback_protocol::message::{Answer, FromBank, Lane};
@@ -23,6 +24,8 @@ pub(super) struct HomesWatch {
     due_at: Time,
     /// The answers that wait for the first bank, oldest first.
     unwitnessed: VecDeque<Unwitnessed>,
+    /// The same for changes to stand-ins, each with its number of batches.
+    changes: Vec<(u64, LinkId, u64)>,
     /// At the first bank: how many names it has acknowledged.
     acknowledged: u64,
 }
@@ -40,8 +43,7 @@ impl HomesWatch {
     /// Keeps an answer until the first bank has the names that are in use here. If this bank were lost before that,
     /// a job that it had confirmed would be called unknown. Nobody waits for a first bank that is out of reach.
     pub fn hold(&mut self, bank: &Bank, link: LinkId, id: u64, answer: Answer, now: Time) {
-        let channel = bank.channels.get(BankId::FIRST);
-        let batches = channel.map_or(0, |it| it.outboxes()[Lane::Credit as usize].sealed());
+        let batches = sealed_for_first(bank);
         self.unwitnessed.push_back(Unwitnessed {
             batches,
             until: now + UNREACHABLE,
@@ -49,6 +51,11 @@ impl HomesWatch {
             id,
             answer,
         });
+    }
+
+    /// Keeps the confirmation of a change until the first bank has that in the job's stand-in, however long that takes.
+    pub fn hold_change(&mut self, bank: &Bank, link: LinkId, id: u64) {
+        self.changes.push((sealed_for_first(bank), link, id));
     }
 
     /// Sends the answers that need not wait any longer for the `first` bank.
@@ -60,6 +67,13 @@ impl HomesWatch {
         {
             links.send(link, &FromBank::Answer { id, answer });
         }
+        self.changes.retain(|&(batches, link, id)| {
+            let is_heard = lanes.is_some() && batches <= replicated;
+            if is_heard {
+                links.send(link, &FromBank::Answer { id, answer: Answer::Reply(Reply::Ok) });
+            }
+            !is_heard && links.is_open(link)
+        });
     }
 
     /// Whether other banks have told this one of names since the last call, and so wait for its word.
@@ -86,4 +100,9 @@ impl HomesWatch {
             }
         }
     }
+}
+
+fn sealed_for_first(bank: &Bank) -> u64 {
+    let channel = bank.channels.get(BankId::FIRST);
+    channel.map_or(0, |it| it.outboxes()[Lane::Credit as usize].sealed())
 }

@@ -326,7 +326,9 @@ impl Server {
     /// If it leads, what it would answer a reader from the state as it is. Some queries must wait.
     pub fn answer_at_once(&mut self, query: &Query, now: Time) -> Option<Answer> {
         self.notice_pause(now);
-        self.leader.as_mut()?.answer(&self.state, query, now)
+        let mut query = query.clone();
+        crate::bank::rewind::ids::resolve_query(&self.state.bank, &mut query);
+        self.leader.as_mut()?.answer(&self.state, &query, now)
     }
 
     /// Reads all the state, which takes seconds.

@@ -19,6 +19,7 @@ use super::proposals::Waiter;
 use super::readers::Inquiry;
 use super::{ServerState, waits};
 use crate::bank::explain::QUICK_ITEMS;
+use crate::bank::rewind::{confirmation, ids};
 
 /// A reader that has been sent this much waits for the next tick. If its link were closed for being
 /// too far behind, it would put all its queries again, with the same outcome.
@@ -94,10 +95,12 @@ impl Leader {
             }
         }
         let (mut explanation_cost, mut had_turns) = (None, BTreeSet::new());
-        waiting.retain(|&(link, id, ref query)| {
+        waiting.retain_mut(|&mut (link, id, ref mut query)| {
             if !state.links.is_open(link) {
                 return false;
             }
+            ids::resolve_query(&state.bank, query);
+            let query = &*query;
             let role = state.links.role(link);
             if self.readers.answered_bytes.get(&link) >= Some(&TICK_BYTES)
                 || self.readers.answered_to_role.get(&role) >= Some(&ROLE_TICK_BYTES)
@@ -170,6 +173,7 @@ impl Leader {
         Answer::Explanation(explanation)
     }
 
+    /// The `query` must have been [led](ids::resolve_query) to its job's present id.
     pub fn answer(&mut self, state: &ServerState, query: &Query, now: Time) -> Option<Answer> {
         let bank = &state.bank;
         if let Err(refusal) = self.check_home(bank, query, now).and_then(|()| admit(bank, query)) {
@@ -183,8 +187,8 @@ impl Leader {
             }
             job
         };
-        let status = |id| bank.job_status(jobs.current(id), true).map(aged);
-        let withholds = |id| jobs.get(jobs.current(id)).is_some_and(|it| it.withholds_results());
+        let status = |id| bank.job_status(id, true).map(aged);
+        let withholds = |id| jobs.get(id).is_some_and(|it| it.withholds_results());
         Some(match query {
             &Query::Referral { wish, disk } => {
                 let wish = wish.filter(|&wish| bank.removal(wish).is_none());
@@ -251,13 +255,11 @@ impl Leader {
             &Query::Job { job, wait: true }
             | &Query::Outputs { job, .. }
             | &Query::Lemmas { job, .. }
-                if jobs.get(jobs.current(job)).is_some_and(|it| it.is_unconfirmed()) =>
+                if jobs.get(job).is_some_and(|it| it.is_unconfirmed()) =>
             {
-                Answer::Refused(Refusal::Unconfirmed(jobs.current(job)))
+                Answer::Refused(Refusal::Unconfirmed(job))
             }
-            Query::Job { job, wait: true } | Query::Attend(job)
-                if jobs.is_awaited(jobs.current(*job)) =>
-            {
+            Query::Job { job, wait: true } | Query::Attend(job) if jobs.is_awaited(*job) => {
                 return None;
             }
             Query::Job { job, .. } | Query::Attend(job) => {
@@ -267,23 +269,19 @@ impl Leader {
                 return None;
             }
             &Query::Lemma(job, _) if withholds(job) => Answer::Lemmas(Vec::new()),
-            Query::Outputs { job: id, from } => {
-                let id = jobs.current(*id);
+            &Query::Outputs { job: id, from } => {
                 let Some(job) = jobs.get(id) else { return Some(Answer::Jobs(Vec::new())) };
-                if *from >= job.outputs().len() && job.verdict().is_none() {
+                if from >= job.outputs().len() && job.verdict().is_none() {
                     return None;
                 }
-                let unread = jobs.outputs_since(id, *from);
+                let unread = jobs.outputs_since(id, from);
                 let page = page(unread, |it| it.payload.len() + 8 * (1 + it.tables.len()));
                 Answer::Outputs(page.collect())
             }
-            &Query::Lemmas { job, .. } | &Query::Lemma(job, _)
-                if !jobs.contains(jobs.current(job)) =>
-            {
+            &Query::Lemmas { job, .. } | &Query::Lemma(job, _) if !jobs.contains(job) => {
                 Answer::Jobs(Vec::new())
             }
             &Query::Lemmas { job, from } => {
-                let job = jobs.current(job);
                 if from >= state.bank.lemmas.len_of(job) && jobs.is_open(job) {
                     return None;
                 }
@@ -291,12 +289,11 @@ impl Leader {
                 Answer::Lemmas(state.bank.lemmas.read(job, from, read))
             }
             &Query::Lemma(job, key) => {
-                Answer::Lemmas(Vec::from_iter(state.bank.lemmas.get(jobs.current(job), key)))
+                Answer::Lemmas(Vec::from_iter(state.bank.lemmas.get(job, key)))
             }
-            &Query::TablesOf(job, after) => {
-                Answer::Tables(crate::bank::rewind::tables_of(bank, job, after))
-            }
-            Query::Best { job, name } => match jobs.get(jobs.current(*job)) {
+            &Query::TablesOf(job, after) => confirmation::tables_of(bank, job, after)
+                .map_or_else(Answer::Refused, Answer::Tables),
+            Query::Best { job, name } => match jobs.get(*job) {
                 Some(job) => Answer::Outputs(job.offers().best(name).into_iter().collect()),
                 None => Answer::Jobs(Vec::new()),
             },
@@ -420,8 +417,7 @@ fn admit(bank: &crate::Bank, query: &Query) -> Result<(), Refusal> {
         | Best { job, .. }
         | Lemmas { job, .. }
         | Lemma(job, _)
-            if !bank.jobs.contains(bank.jobs.current(*job))
-                && bank.directory.is_lost(job.home()) =>
+            if !bank.jobs.contains(*job) && bank.directory.is_lost(job.home()) =>
         {
             Err(Refusal::Lost(job.home()))
         }

@@ -113,7 +113,8 @@ impl Leader {
         self.drop_removed_peers(state, now);
         self.partings.tend(state, &mut self.proposals, now);
         let mut replies = effects.iter().filter_map(|effect| match effect {
-            Effect::Replied(reply) => Some(reply.clone()),
+            Effect::Replied(reply) => Some(Some(reply.clone())),
+            Effect::ChangedStandIn => Some(None),
             _ => None,
         });
         for waiter in self.proposals.handle_applied(&state.bank, now) {
@@ -122,8 +123,12 @@ impl Leader {
                 Waiter::Explain(link, id, it) => self.readers.push(link, id, Query::Explain(it)),
                 Waiter::Request(link, id) => {
                     let answer = match replies.next().expect("each request has a reply") {
-                        Reply::Refused(refusal) => Answer::Refused(refusal),
-                        reply => Answer::Reply(reply),
+                        Some(Reply::Refused(refusal)) => Answer::Refused(refusal),
+                        Some(reply) => Answer::Reply(reply),
+                        None => {
+                            self.homes.hold_change(&state.bank, link, id);
+                            continue;
+                        }
                     };
                     match answer {
                         Answer::Reply(Reply::Job(_)) => {
@@ -153,7 +158,7 @@ impl Leader {
         self.answer_queries(state, now);
         for effect in effects {
             match effect {
-                Effect::Replied(_) | Effect::Settings(_) => {}
+                Effect::Replied(_) | Effect::ChangedStandIn | Effect::Settings(_) => {}
                 Effect::Changed(change) => self.placer.handle_applied(&change, &state.bank.catalog),
                 Effect::Closed(table, record) => self.placer.handle_closed(table, record, now),
                 Effect::Bounds(job) => self.feeds.publish_bounds(&state.bank, job),

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use allback::status::Need;
-use allback::{Backups, Client, Error, Job, PlaceError, Refusal, Verdict};
+use allback::{Backups, Client, Error, Job, PlaceError, Refusal, TableRef, Verdict};
 use serde_json::Value;
 
 use crate::harness::*;
@@ -135,6 +137,113 @@ fn a_job_is_not_done_with_a_result_whose_table_is_lost() {
     within(30, "the lost stretch has no table left", || total(&client, |it| it.tables_live) == 1);
     let table: allback::TableRef = job.results().next().unwrap().unwrap();
     assert_eq!(*client.map(&table).unwrap(), pattern(3000));
+}
+
+/// Submits a protected job that does these `steps`, and then waits at the gate.
+fn submit_until(gate: &Gate, client: &Client, place: &Path, mut steps: Vec<Do>) -> Job {
+    steps.push(Do::Spawn(Do::Wait(gate.clone()).into()));
+    let backups = Backups::new(place, HOUR).rewind_after(Duration::ZERO);
+    let job = client.with_backups(backups).submit("job", &Do::All(steps)).unwrap();
+    eventually("the first task has counted", || job.status().unwrap().tally.finished == 1);
+    job
+}
+
+#[test]
+fn a_result_that_no_backup_could_have_spares_no_table_its_confirmation() {
+    let turn = Turn::take();
+    let up = banks_alone(&turn, 1);
+    let (client, spot, gate) =
+        (up.client(), machines(&turn, &up, "spot"), Gate::new(&turn, "gate"));
+    let steps = vec![Do::PutObject, Do::Put { len: 3000 }];
+    let job = submit_until(&gate, &client, &turn.path("place"), steps);
+    drop(spot);
+    gate.open();
+    let _new = machines(&turn, &up, "new");
+    assert_eq!(done(&job).rewinds, 1);
+    let table: TableRef = job.results().nth(1).unwrap().unwrap();
+    assert_eq!(*client.map(&table).unwrap(), pattern(3000));
+}
+
+#[test]
+fn a_job_is_not_done_with_a_result_whose_every_copy_is_damaged() {
+    const LEN: usize = 3 << 20;
+    fn damage(folder: &Path) -> usize {
+        let of_entry = |path: PathBuf| match fs::metadata(&path) {
+            Ok(it) if it.is_dir() => damage(&path),
+            Ok(it) if (LEN..2 * LEN).contains(&(it.len() as usize)) => {
+                let file = fs::File::options().write(true).open(path).unwrap();
+                file.write_all_at(&[255], LEN as u64 - 1).map(|()| 1).unwrap()
+            }
+            _ => 0,
+        };
+        fs::read_dir(folder).unwrap().map(|entry| of_entry(entry.unwrap().path())).sum()
+    }
+    let turn = Turn::take();
+    let up = banks_alone(&turn, 1);
+    let (client, _spot, gate) =
+        (up.client(), machines(&turn, &up, "spot"), Gate::new(&turn, "gate"));
+    let job = submit_until(&gate, &client, &turn.path("place"), vec![Do::Put { len: LEN }]);
+    for disk in ["spot0", "spot1", "spot2"] {
+        eventually("the disk's copy is damaged", || damage(&turn.path(disk)) > 0);
+    }
+    gate.open();
+    assert_eq!(done(&job).rewinds, 1);
+    let table: TableRef = job.results().next().unwrap().unwrap();
+    assert_eq!(*client.map(&table).unwrap(), pattern(LEN));
+}
+
+#[test]
+fn a_job_that_has_lost_a_table_before_its_first_backup_fails_once_that_is_written_off() {
+    let turn = Turn::take();
+    let up = banks_alone(&turn, 1);
+    let (client, spot, gate) =
+        (up.client(), machines(&turn, &up, "spot"), Gate::new(&turn, "gate"));
+    let task = Do::All(vec![Do::Put { len: 3000 }, Do::Spawn(Do::Wait(gate.clone()).into())]);
+    let job = client.submit("job", &task).unwrap();
+    eventually("the first task has counted", || job.status().unwrap().tally.finished == 1);
+    drop(spot);
+    job.protect(Backups::new(turn.path("place"), HOUR)).unwrap();
+    gate.open();
+    let _new = machines(&turn, &up, "new");
+    within(60, "the status names the table, and the job has no verdict", || {
+        assert_eq!(job.status().unwrap().verdict, None);
+        let kinds = Vec::from_iter(client.waits(job.id()).unwrap().iter().map(|it| it.kind()));
+        kinds.contains(&"copy") && kinds.contains(&"confirmation")
+    });
+    up.run("write-off disks --lost --json").json();
+    assert!(failure(&job).contains("no backup"));
+}
+
+#[test]
+fn a_client_that_has_left_still_gets_the_verdict_that_it_waits_for() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --workers 3");
+    let (client, gate) = (up.client(), Gate::new(&turn, "gate"));
+    let job = submit_until(&gate, &client, &turn.path("place"), vec![Do::Put { len: 3000 }]);
+    client.leave();
+    gate.open();
+    assert_eq!(job.wait_timeout(Duration::from_secs(60)).unwrap().verdict, Some(Verdict::Done));
+}
+
+#[test]
+fn results_that_were_fetched_before_a_rewind_can_be_read_after_it() {
+    let turn = Turn::take();
+    let up = banks_alone(&turn, 1);
+    let (client, spot, gate) =
+        (up.client(), machines(&turn, &up, "spot"), Gate::new(&turn, "gate"));
+    let steps = [1000, 2000, 3000].map(|len| Do::Put { len }).into_iter();
+    let task = Do::All(steps.chain([Do::Spawn(Do::Wait(gate.clone()).into())]).collect());
+    let job = client.submit("job", &task).unwrap();
+    let fetched = Vec::from_iter(job.unread_results(|| true).take(3));
+    job.protect(Backups::new(turn.path("place"), HOUR).rewind_after(Duration::ZERO)).unwrap();
+    eventually("there is a backup", || has_backup(&job));
+    drop(spot);
+    gate.open();
+    let _new = machines(&turn, &up, "new");
+    assert_eq!(done(&job).rewinds, 1);
+    for (result, len) in fetched.into_iter().zip([1000, 2000, 3000]).rev() {
+        assert_eq!(*client.map(&result.unwrap().read().unwrap()).unwrap(), pattern(len));
+    }
 }
 
 #[test]
@@ -329,6 +438,13 @@ fn a_failed_backup_is_told_of_and_no_other_job_gets_the_place() {
     assert_eq!(job.status().unwrap().rewinds, 0);
     job.delete().unwrap();
     assert!(is_refused("job"), "the place has an earlier job of that name");
+    // That is all that a first backup leaves if its client is killed.
+    let manifest = fs::read_dir(place.join("manifests")).unwrap().next().unwrap().unwrap();
+    let other = turn.path("other");
+    fs::create_dir_all(other.join("claims")).unwrap();
+    fs::write(other.join("claims").join(manifest.file_name()), "job").unwrap();
+    let claimed = client.with_backups(Backups::new(other, HOUR)).submit("job", &Do::Count);
+    assert!(matches!(claimed, Err(Error::Place(PlaceError::OtherJob(_)))));
     assert!(client.jobs().unwrap().is_empty());
     up.run("submit job do --back-up-to somewhere --every 1m").assert_error("--wait");
 }

@@ -148,6 +148,8 @@ pub enum Do {
     Panic,
     /// Ends its worker's process, unless the file exists.
     CrashUnless(PathBuf),
+    /// Emits an object that has a clean-up.
+    PutObject,
 }
 
 /// Holds tasks until a test opens it, and tells the test who has arrived.
@@ -204,6 +206,10 @@ impl Task for Do {
             Do::Put { len } => {
                 let table = cx.put(pattern(len))?;
                 cx.emit(&table)?;
+            }
+            Do::PutObject => {
+                let object = cx.put_object("somewhere", &Do::All(Vec::new()))?;
+                cx.emit(&object)?;
             }
             Do::PutAndPass { len, creator, reader } => {
                 let table = cx.put(pattern(len))?;

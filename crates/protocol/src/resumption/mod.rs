@@ -11,6 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::loader::Loader;
+use crate::membership::WriteOffs;
 use crate::names::Matter;
 use crate::settings::JobOptions;
 use crate::suspension::records::{Job, Page};
@@ -47,8 +48,10 @@ pub enum Order {
     Trouble(JobId, String),
     /// Says that the job has a table which was written off, so that it must go back.
     Lost(JobId),
-    /// Says that each table of an [unconfirmed](crate::status::Protection::is_unconfirmed) job's results has a live copy.
+    /// Says that each table of an [unconfirmed](crate::status::Protection::is_unconfirmed) job's results has a sound copy.
     Confirm(JobId),
+    /// Says that this one of those tables was written off.
+    Refute(JobId, TableId),
 }
 
 /// Tells one copy of a job from any other.
@@ -69,6 +72,9 @@ pub struct Head {
     /// The protected job whose place it is to take, once it is whole. If that is no longer needed, it is whole at once.
     #[serde(default)]
     pub rewinds: Option<JobId>,
+    /// Those before the import of its tables began. Any later one may have taken some of them.
+    #[serde(default)]
+    pub write_offs: WriteOffs,
 }
 
 /// A page on its way to its job's home.
@@ -118,6 +124,7 @@ impl Order {
             | Order::BackedUp(job, _)
             | Order::Lost(job)
             | Order::Confirm(job)
+            | Order::Refute(job, _)
             | Order::Trouble(job, _) => Matter::Jobs(job.home()),
         }
     }
@@ -127,7 +134,8 @@ impl Order {
             Order::Look(head) | Order::Begin(head) => head.job.first_task.payload.len(),
             Order::Add(_, parcel) => parcel.bytes(),
             Order::Ask(_) | Order::Finish(..) | Order::Abandon(_) => 0,
-            Order::Protect(_) | Order::BackedUp(..) | Order::Lost(_) | Order::Confirm(_) => 0,
+            Order::Protect(_) | Order::BackedUp(..) | Order::Lost(_) => 0,
+            Order::Confirm(_) | Order::Refute(..) => 0,
             Order::Trouble(_, trouble) => trouble.len(),
         }
     }

@@ -79,6 +79,18 @@ pub struct Job {
     /// Its [era](crate::status::Protection::era), if it was protected.
     #[serde(default)]
     pub era: Option<u64>,
+    /// What it had had of those, if it was protected.
+    #[serde(default)]
+    pub amendments: Amendments,
+}
+
+/// How often users have changed a protected job. One that goes back is given again what its backup lacks.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Amendments {
+    /// How many programs it has been given.
+    pub programs: u64,
+    /// How often its parked tasks were to run again.
+    pub retries: u64,
 }
 
 /// Enough to tell a repeated submission from a different one. It never runs, and keeps no table.

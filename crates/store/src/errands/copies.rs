@@ -5,17 +5,12 @@
 
 use std::time::Duration;
 
-use allback_net::Connection;
 use allback_protocol::TableId;
-use allback_protocol::codec::encode;
 use allback_protocol::tables::{Answer, Digest, Disk, ToCatalog};
-use bytes::Bytes;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{MoveError, TABLE_PATIENCE};
 use crate::node::StoreState;
-use crate::peers::Exchange;
-use crate::wire::{Failure, Reply, Request, SERVER_SILENCE, Wish, recv_reply};
 
 /// A worker that is only started again is back by then.
 const ABSENCE: Duration = Duration::from_secs(5);
@@ -41,32 +36,6 @@ pub(super) async fn find(
             return Err(MoveError::NoCopy(table));
         }
         sleep(ASK_EVERY).await;
-    }
-}
-
-/// Has one of those workers say that it has the table. Home names a dead worker until that is fenced.
-pub(super) async fn show(node: &StoreState, table: TableId) -> Result<(), MoveError> {
-    let (digest, disks) = find(node, table).await?;
-    for disk in &disks {
-        let wish = Wish::Parts { digest, ranges: Vec::new(), has_manifest: true };
-        let mut question = Question(encode(&Request { to: node.name(disk.id), table, wish }));
-        if node.peers.call(disk, &mut question).await.is_ok() {
-            return Ok(());
-        }
-    }
-    Err(MoveError::OutOfReach)
-}
-
-/// A request for none of a table's bytes.
-struct Question(Bytes);
-
-impl Exchange for Question {
-    async fn run(&mut self, on: &mut Connection) -> Result<(), Failure> {
-        on.send(&self.0).await?;
-        match recv_reply(on.split().0, SERVER_SILENCE).await? {
-            Reply::Sending(_) => Ok(()),
-            _ => Err(Failure::WrongBytes),
-        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! The client's plan for writing tables to a place.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +27,12 @@ struct Original {
     disks: Vec<Disk>,
 }
 
+/// What its home says of a table.
+pub(super) struct Sort {
+    is_container: bool,
+    has_cleanup: bool,
+}
+
 /// What is to go into one object, and who is to write it, the first choice first.
 #[derive(Default)]
 struct Parcel {
@@ -50,33 +57,29 @@ impl Store {
         self.run(move |node| write(node, place, index, originals, earlier)).await
     }
 
-    /// Looks that these tables, and all that they contain, have live copies. Some share must keep them meanwhile.
-    pub async fn find_copies(&self, tables: &[TableId]) -> Result<(), MoveError> {
-        let (_, ids) = self.unfold(tables).await?;
-        let show = |table| self.run(move |node| async move { copies::show(&node, table).await });
-        stream::iter(ids).map(show).buffer_unordered(AT_ONCE).try_collect().await
-    }
-
-    /// The tables with all that they contain.
-    async fn unfold(&self, outermost: &[TableId]) -> Result<(Shape, Vec<TableId>), MoveError> {
+    /// Tables of these `sorts`, with all that they contain.
+    pub(super) async fn unfold(
+        &self,
+        outermost: &[TableId],
+        sorts: Vec<Sort>,
+    ) -> Result<Shape, MoveError> {
         let mut shape = Shape::default();
-        for (&table, is_container) in outermost.iter().zip(self.vet(outermost.to_vec()).await?) {
+        for (&table, Sort { is_container, .. }) in outermost.iter().zip(sorts) {
             shape.position(table, Extent { nesting: is_container.into(), ..Extent::default() });
         }
-        let vetted = shape.tables.len();
         self.explore(&mut shape, in_time).await?;
-        let ids = Vec::from_iter(shape.tables.iter().map(|&(table, ..)| table));
-        let references: usize = shape.tables.iter().map(|(.., inner)| inner.len()).sum();
-        if ids.len() > MAX_KEPT_TABLES || ids.len() + references > MAX_CLIENTS_REFERENCES {
-            return Err(MoveError::TooManyTables);
-        }
-        self.vet(ids[vetted..].to_vec()).await?;
-        Ok((shape, ids))
+        Ok(shape)
     }
 
     /// An index in which no content has its pieces yet, and an original for each content.
     async fn survey(&self, outermost: &[TableId]) -> Result<(Index, Vec<Original>), MoveError> {
-        let (shape, ids) = self.unfold(outermost).await?;
+        let shape = self.unfold(outermost, self.vet(outermost).await?).await?;
+        let ids = shape.ids();
+        let references: usize = shape.tables.iter().map(|(.., inner)| inner.len()).sum();
+        if ids.len() > MAX_KEPT_TABLES || ids.len() + references > MAX_CLIENTS_REFERENCES {
+            return Err(MoveError::TooManyTables);
+        }
+        self.vet(&ids[BTreeSet::from_iter(outermost).len()..]).await?;
         let (mut index, mut originals, mut positions) =
             (Index::default(), Vec::new(), FxHashMap::default());
         let found = stream::iter(ids).map(|table| self.find(table)).buffered(AT_ONCE);
@@ -95,22 +98,24 @@ impl Store {
         Ok((index, originals))
     }
 
-    /// Whether each table contains others, unless one has a clean-up.
-    async fn vet(&self, tables: Vec<TableId>) -> Result<Vec<bool>, MoveError> {
+    /// Describes tables, unless one has a clean-up.
+    async fn vet(&self, tables: &[TableId]) -> Result<Vec<Sort>, MoveError> {
+        let sorts = self.sorts(tables).await?;
+        match tables.iter().zip(&sorts).find(|(_, sort)| sort.has_cleanup) {
+            Some((&table, _)) => Err(MoveError::HasCleanup(table)),
+            None => Ok(sorts),
+        }
+    }
+
+    pub(super) async fn sorts(&self, tables: &[TableId]) -> Result<Vec<Sort>, MoveError> {
         let pick = |answer| match answer {
             Answer::Description { is_container, has_cleanup, .. } => {
-                Some((is_container, has_cleanup))
+                Some(Sort { is_container, has_cleanup })
             }
             _ => None,
         };
-        let ask =
-            async |table| match in_time(self.ask_home(table, ToCatalog::Describe(table), pick))
-                .await?
-            {
-                (_, true) => Err(MoveError::HasCleanup(table)),
-                (is_container, false) => Ok(is_container),
-            };
-        stream::iter(tables).map(ask).buffered(AT_ONCE).try_collect().await
+        let ask = |table| in_time(self.ask_home(table, ToCatalog::Describe(table), pick));
+        stream::iter(tables.to_vec()).map(ask).buffered(AT_ONCE).try_collect().await
     }
 
     async fn find(&self, table: TableId) -> Result<Original, MoveError> {

@@ -10,11 +10,13 @@
 //!  export  import   the client's plans
 //!  crew             who gets each errand
 //!  copies           whether a table can still be read
+//!  evidence         whether it is whole
 //!  run              what an errand does, on a worker or on the client
 //! ```
 
 mod copies;
 mod crew;
+mod evidence;
 mod export;
 mod import;
 mod run;
@@ -29,6 +31,8 @@ use allback_protocol::tables::{Copies, Digest};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
+pub(crate) use self::evidence::vouch;
+pub use self::evidence::{Found, Verified};
 pub(crate) use self::run::serve;
 use crate::StoreError;
 

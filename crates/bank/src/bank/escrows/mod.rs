@@ -18,7 +18,7 @@ mod fates;
 mod members;
 mod pen;
 #[cfg(test)]
-mod stories;
+pub(super) mod stories;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::Bank;
 use crate::bank::channel::Item;
 use crate::bank::remote_call::{Purpose, RemoteCall};
+use crate::bank::rewind::stand_ins;
 
 /// While so much waits to go to a bank, no request is added to it. Clients could fill this one's memory otherwise.
 const MAX_UNTAKEN_BYTES: usize = 256 << 20;
@@ -62,6 +63,10 @@ pub(in crate::bank) fn ask_home(
             let call = RemoteCall::Request(forwarded.into());
             bank.channels.with(home).push(Lane::Work, &Item::RemoteCall(call));
             return Ok(Reply::Later);
+        } else if stand_ins::are_changed_by(bank, &forwarded.request) {
+            bank.identities.committing(client).remote_calls.begin(purpose);
+            answer(bank, forwarded);
+            return Ok(Reply::Later);
         }
         serve(bank, forwarded)
     };
@@ -69,12 +74,16 @@ pub(in crate::bank) fn ask_home(
     Ok(reply)
 }
 
-/// Serves a request that has come from another bank.
+/// Serves a request, and sends the reply through a channel. That to a change of a stand-in follows it to the first bank.
 pub(in crate::bank) fn answer(bank: &mut Bank, forwarded: Forwarded) {
     let (client, purpose) = (forwarded.client, forwarded.envelope.purpose());
+    let (next, lane) = match stand_ins::are_changed_by(bank, &forwarded.request) {
+        true => (BankId::FIRST, Lane::Credit),
+        false => (client.bank, Lane::Work),
+    };
     let (reply, tables) = serve(bank, forwarded);
     let call = RemoteCall::Reply(client, purpose, reply, tables);
-    bank.channels.with(client.bank).push(Lane::Work, &Item::RemoteCall(call));
+    bank.channels.with(next).push(lane, &Item::RemoteCall(call));
 }
 
 fn serve(bank: &mut Bank, forwarded: Forwarded) -> (Reply, Vec<Share>) {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use allback_credit::Share;
 use allback_protocol::goal::GoalKey;
-use allback_protocol::membership::Membership;
+use allback_protocol::membership::WriteOffs;
 use allback_protocol::status::{self, EventKind, Verdict};
 use allback_protocol::suspension::records;
 use allback_protocol::{JobId, TableId, codec};
@@ -15,8 +15,7 @@ use crate::Bank;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(in crate::bank) struct Protection {
-    /// Each copy says in which era it was cut. One of another era may lack results that have been read, or have
-    /// another program.
+    /// Each copy says in which era it was cut. One of another era may lack results that have been read.
     pub era: u64,
     /// The copy with which the era began, if the job was resumed then.
     pub first_copy: Option<u64>,
@@ -31,23 +30,14 @@ pub(in crate::bank) struct Protection {
     /// Whether the first bank may have a stand-in for it. Its verdict is hidden meanwhile.
     #[serde(default)]
     pub has_stand_in: bool,
+    /// Those that cannot have taken any of its tables.
     #[serde(default)]
     pub began_in: WriteOffs,
-}
-
-/// How far the cluster's write-offs had come at some time.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(in crate::bank) struct WriteOffs {
-    banks: usize,
-    /// That of the membership, by which those of disks and tables are dated.
-    version: u64,
-}
-
-impl WriteOffs {
-    pub fn is_before_a_write_off(self, now: &Membership) -> bool {
-        let mut versions = now.written_off_in.values().chain(now.tables_written_off_in.values());
-        now.losses() > self.banks || versions.any(|&it| it > self.version)
-    }
+    #[serde(default)]
+    pub amendments: records::Amendments,
+    /// The job that has taken its place. That may be deleted before this account has closed.
+    #[serde(default)]
+    pub successor: Option<JobId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,9 +64,10 @@ pub(super) struct Protected {
 impl Protection {
     /// One whose era begins now, at the job's `home`.
     pub fn new(job: JobId, home: &Bank) -> Protection {
-        let membership = home.directory.membership();
+        // Another cluster may well have the same job at the same position, but it has drawn other numbers.
+        let drawn = (home.nonce, home.lineage, home.cluster);
         Protection {
-            era: GoalKey::of(&codec::encode(&(job, home.position))).low,
+            era: GoalKey::of(&codec::encode(&(drawn, job, home.position))).low,
             first_copy: None,
             has_backup: false,
             former: Vec::new(),
@@ -84,13 +75,16 @@ impl Protection {
             understudy: None,
             trouble: None,
             has_stand_in: false,
-            began_in: WriteOffs { banks: membership.losses(), version: membership.version },
+            began_in: home.directory.membership().write_offs(),
+            amendments: Default::default(),
+            successor: None,
         }
     }
 
     pub(super) fn status(&self) -> status::Protection {
         status::Protection {
             era: self.era,
+            programs: self.amendments.programs,
             has_backup: self.has_backup,
             is_stranded: self.role == Role::Stranded,
             is_unconfirmed: self.role == Role::Unconfirmed,
@@ -158,7 +152,7 @@ impl Job {
     pub(in crate::bank) fn tables(
         &self,
     ) -> (&BTreeMap<TableId, Share>, impl Iterator<Item = TableId>) {
-        (&self.tables, self.offers.shares().map(Share::account))
+        (&self.tables, self.offers.tables_of_tasks())
     }
 
     /// Whether it is protected, and nothing has decided its verdict.
@@ -166,6 +160,11 @@ impl Job {
         let is_whole = self.resumed.is_none_or(|it| it.is_whole);
         let runs = self.role() == Role::Leading && self.fate().is_none() && is_whole;
         self.protection.is_some() && (runs || self.is_in_suspense())
+    }
+
+    /// Whether it has a backup too.
+    pub(in crate::bank) fn can_go_back(&self) -> bool {
+        self.may_rewind() && self.protection().is_some_and(|it| it.has_backup)
     }
 
     /// Whether this `copy`, which has that `record`, is one that it may go back to.
@@ -178,7 +177,8 @@ impl Job {
 impl Jobs {
     /// The id under which a job goes on that once had this one.
     pub fn current(&self, id: JobId) -> JobId {
-        self.protected.by_former_id.get(&id).copied().unwrap_or(id)
+        let successor = || Some(self.current(self.get(id)?.protection()?.successor?));
+        self.protected.by_former_id.get(&id).copied().or_else(successor).unwrap_or(id)
     }
 
     /// Whether there is such a job, and clients have yet to get its verdict.
@@ -208,7 +208,7 @@ impl Jobs {
         self.by_id.entry(id).and_modify(|job| job.rewinds = rewinds);
     }
 
-    /// Gives an `understudy` the name, the ids and the protection of the job that it was built for.
+    /// Gives an `understudy` the name, the ids, the cost and the protection of the job that it was built for.
     pub(in crate::bank) fn swap(&mut self, old: JobId, understudy: JobId) {
         let began_in = self.protection_mut(understudy).expect("it was cast").began_in;
         let job = self.by_id.get_mut(&old).expect("an understudy ends with its job");
@@ -224,8 +224,12 @@ impl Jobs {
             ..(**protection).clone()
         };
         (protection.role, protection.has_stand_in) = (Role::Replaced, false);
+        protection.successor = Some(understudy);
         self.by_name.insert(job.name.clone(), understudy);
-        job.patience_ms.inspect(|&ms| self.set_patience(understudy, ms));
+        let (patience_ms, slot_us) = (job.patience_ms, job.slot_us);
+        self.awaited.remove(&old);
+        patience_ms.inspect(|&ms| self.set_patience(understudy, ms));
+        self.by_id.entry(understudy).and_modify(|it| it.slot_us = it.slot_us.max(slot_us));
         self.protect(understudy, new);
     }
 
@@ -241,6 +245,7 @@ impl Jobs {
         {
             *fate = verdict;
         }
+        self.awaited.remove(&id);
         self.announcement(id)
     }
 

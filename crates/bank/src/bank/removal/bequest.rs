@@ -222,7 +222,7 @@ pub(super) fn accept_record(bank: &mut Bank, id: JobId, Record { job, age_ms }: 
 /// At the first bank, which answers for the names and jobs of `from` after this.
 pub(super) fn inherit(bank: &mut Bank, from: BankId, stage: Removal) {
     bank.names.inherit(from, stage.is_loss());
-    bank.stand_ins.forget(from);
+    crate::bank::rewind::stand_ins::forget(bank, from);
     if !stage.is_loss() {
         return;
     }

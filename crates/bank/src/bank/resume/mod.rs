@@ -37,7 +37,8 @@ use self::load::Load;
 pub(super) use self::seen_keys::SeenKeys;
 use super::deferred::Budget;
 use super::jobs::FirstTask;
-use super::{Bank, homes, marks, rewind};
+use super::rewind::{self, confirmation, understudy};
+use super::{Bank, homes, marks};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Loads {
@@ -172,7 +173,11 @@ pub(super) fn serve(
             Ok(Progress::Whole(job))
         }
         Order::Confirm(job) => {
-            rewind::confirm(bank, job);
+            confirmation::confirm(bank, job);
+            Ok(Progress::Whole(job))
+        }
+        Order::Refute(job, table) => {
+            confirmation::refute(bank, job, table);
             Ok(Progress::Whole(job))
         }
         Order::Ask(job) => advance(bank, job, |_, _| Ok(())),
@@ -192,7 +197,7 @@ pub(super) fn serve(
             if let Some(replaced) = resumed.replaces.take() {
                 bank.delete(replaced).expect("it had its verdict when the load began");
             }
-            rewind::take_over(bank, job);
+            understudy::take_over(bank, job);
             Ok(())
         }),
     }
@@ -227,6 +232,10 @@ pub(super) fn note_new_program(bank: &mut Bank, job: JobId) {
     {
         resumed.program = None;
     }
+    let understudy = bank.jobs.get(job).and_then(|it| it.protection()?.understudy);
+    if let Some(Some(resumed)) = understudy.and_then(|it| bank.jobs.resumed_mut(it)) {
+        resumed.program = None;
+    }
 }
 
 /// Fails the jobs whose clients are gone. Nothing else would give them a verdict. Protected jobs just go on.
@@ -256,9 +265,9 @@ pub(super) fn release(bank: &mut Bank, budget: &mut Budget) {
 }
 
 fn look(bank: &Bank, head: &Head) -> Result<Progress, Refusal> {
-    let Head { copy, job: record, call, program, options, rewinds } = head;
+    let Head { copy, job: record, call, program, options, rewinds, write_offs: _ } = head;
     if let Some(old) = *rewinds {
-        return rewind::look(bank, old, head);
+        return understudy::look(bank, old, head);
     }
     let Some(id) = bank.jobs.named(&record.name) else { return Ok(Progress::Absent) };
     let job = bank.jobs.get(id).expect("it has a name");
@@ -287,12 +296,11 @@ fn look(bank: &Bank, head: &Head) -> Result<Progress, Refusal> {
     }
 }
 
-fn begin(
-    bank: &mut Bank,
-    Head { copy, job: mut record, call: owner, mut program, mut options, rewinds }: Head,
-) -> Result<Progress, Refusal> {
+fn begin(bank: &mut Bank, head: Head) -> Result<Progress, Refusal> {
+    let protection = rewind::protection_of_copy(bank, bank.next_job(), &head);
+    let Head { copy, job: mut record, call: owner, mut program, mut options, rewinds, .. } = head;
     if let Some(leading) = rewinds {
-        if !rewind::prepare(bank, leading, &mut record) {
+        if !understudy::prepare(bank, leading, &mut record) {
             return Ok(Progress::Whole(leading));
         }
         program = bank.jobs.get(leading).and_then(|it| it.resumed()?.program);
@@ -333,8 +341,8 @@ fn begin(
     bank.jobs.open(job, name, first, settings, record.submitted_unix_ms);
     bank.jobs.set_rewinds(job, record.rewinds);
     match rewinds {
-        Some(leading) => rewind::cast(bank, job, leading),
-        None if options.is_protected => rewind::protect_resumed(bank, job, copy),
+        Some(leading) => understudy::cast(bank, job, leading, protection),
+        None if options.is_protected => bank.jobs.protect(job, protection),
         None => {}
     }
     super::settings::adopt(bank, job);

@@ -251,6 +251,7 @@ fn head(pages: &[Page]) -> Head {
         program: None,
         options: Default::default(),
         rewinds: None,
+        write_offs: Default::default(),
     }
 }
 
@@ -304,6 +305,7 @@ fn copy(table: TableId) -> Vec<Page> {
         slot_us: 0,
         rewinds: 0,
         era: None,
+        amendments: Default::default(),
         name: "job".into(),
         first_task: FirstTask { type_name, kind: KIND, payload, likeness, call: Some(77) },
         keeps_lemmas: true,

@@ -9,7 +9,7 @@ use allback_protocol::{BankId, JobId};
 
 use super::{Message, learn, send, set};
 use crate::Bank;
-use crate::bank::suspend;
+use crate::bank::{rewind, suspend};
 
 /// A running job has been submitted or resumed here, or has come from a bank that retires.
 pub(in crate::bank) fn adopt(bank: &mut Bank, id: JobId) {
@@ -51,8 +51,17 @@ pub(in crate::bank) fn enforce_deadlines(bank: &mut Bank) {
         bank.settings.deadlines.pop_first();
         let deadline = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(at));
         let reason = format!("it was not done by its deadline, {deadline}");
-        bank.end_early(job, Verdict::Failed { reason });
+        rewind::end(bank, job, Verdict::Failed { reason });
     }
+}
+
+/// Says whether a job's deadline still `holds`, now that its account is ending or has closed.
+pub(in crate::bank) fn keep_deadline(bank: &mut Bank, id: JobId, holds: bool) {
+    let Some(at) = bank.jobs.get(id).and_then(|it| it.settings.deadline_unix_ms) else { return };
+    match holds {
+        true => bank.settings.deadlines.insert((at, id)),
+        false => bank.settings.deadlines.remove(&(at, id)),
+    };
 }
 
 /// The account of a job is about to close.

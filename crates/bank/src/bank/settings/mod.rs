@@ -15,7 +15,7 @@ use allback_protocol::settings::JobSettings;
 use allback_protocol::{BankId, JobId};
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::home::{adopt, close, enforce_deadlines, update};
+pub(super) use self::home::{adopt, close, enforce_deadlines, keep_deadline, update};
 pub(super) use self::introductions::Introductions;
 use super::channel::Item;
 use super::{Bank, Effect};

@@ -15,6 +15,7 @@ use super::{Message, Spoiled, Terms, credit, send};
 use crate::Bank;
 use crate::bank::homes;
 use crate::bank::jobs::Job;
+use crate::bank::rewind::doubts;
 
 /// Every entry of every bank looks at each call, so any more wait for their turn.
 pub(super) const MOST_CALLS: usize = 32;
@@ -229,7 +230,13 @@ impl Call {
                 return self.fail(bank, "it has kept changing while it was copied".into());
             }
             Spoiled::Flawed(_) if self.flaws + 1 < MOST_FLAWS => self.flaws + 1,
-            Spoiled::Flawed(reason) | Spoiled::Hopeless(reason) => return self.fail(bank, reason),
+            Spoiled::Flawed(reason) => {
+                self.fail(bank, reason);
+                // No later backup would fare better, so all that the job did from now on would be lost.
+                doubts::strand_if_in_doubt(bank, self.cut.job);
+                return;
+            }
+            Spoiled::Hopeless(reason) => return self.fail(bank, reason),
         };
         let terms = Terms { banks: bank.directory.ids().collect(), ..self.terms };
         *self = Call {

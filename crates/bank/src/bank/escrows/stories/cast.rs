@@ -10,6 +10,7 @@ use allback_protocol::kind::TaskTypes;
 use allback_protocol::mark::Mark;
 use allback_protocol::membership::{Order, Removal};
 use allback_protocol::message::{BankInfo, Lane, Profile};
+use allback_protocol::names::Matter;
 use allback_protocol::scope::{Continuation, Piece};
 use allback_protocol::status::{JobStatus, Verdict};
 use allback_protocol::suspension::records::Page;
@@ -20,8 +21,8 @@ use allback_protocol::task::{
 };
 use allback_protocol::{BankId, JobId, TableId, TaskId, WorkerId, codec};
 
-use crate::bank::portable;
 use crate::bank::task::Task;
+use crate::bank::{homes, portable};
 use crate::command::Command;
 use crate::{Bank, Rules};
 
@@ -102,20 +103,31 @@ impl Story {
 
     /// The first bank is home to the job, and its worker has the task `first`.
     pub fn with_banks(banks: usize) -> Story {
+        Story::with_job(banks, 0, |_| {})
+    }
+
+    /// The same with any `home`, and a `change` to the submission.
+    pub fn with_job(banks: usize, home: usize, change: impl FnOnce(&mut Request)) -> Story {
         let (job, (cut_off, gone, wants, draws, unix_ms)) =
             (JobId::new(BankId::FIRST, 0), Default::default());
         let mut story =
             Story { banks: Vec::new(), job, cut_off, audits: true, gone, wants, draws, unix_ms };
         (0..banks).for_each(|_| story.add_bank());
+        if home != 0 {
+            story.apply(0, [Command::TendNames]);
+        }
+        let mut names = ["job".into()].into_iter().chain((0..).map(|n| format!("job{n}")));
+        let name = names.find(|it| homes::check(&story.banks[home], Matter::of(it)).is_ok());
         let (type_name, tables, likeness, keeps_lemmas, parks, call, extra_slots) =
             Default::default();
         #[rustfmt::skip]
-        let request = Request::Submit {
-            name: "job".into(), kind: KIND, payload: b"first".into(),
+        let mut request = Request::Submit {
+            name: name.unwrap(), kind: KIND, payload: b"first".into(),
             type_name, tables, likeness, keeps_lemmas, parks, call, extra_slots,
             earliest: Vec::new(), patience_ms: None, sticky: None, options: Default::default(),
         };
-        let Reply::Job(job) = story.ask(0, request) else { panic!("it was refused") };
+        change(&mut request);
+        let Reply::Job(job) = story.ask(home, request) else { panic!("it was refused") };
         Story { job, ..story }
     }
 
@@ -361,8 +373,12 @@ impl Story {
         (results.iter().map(|it| text(it.payload)).collect(), closing.was_cancelled)
     }
 
+    pub fn home(&self) -> usize {
+        self.banks[0].directory.successor(self.job.home()).0.into()
+    }
+
     pub fn status(&self) -> JobStatus {
-        self.banks[0].job_status(self.job, false).unwrap()
+        self.banks[self.home()].job_status(self.job, false).unwrap()
     }
 
     pub fn finished(&self) -> u64 {
@@ -383,7 +399,10 @@ impl Story {
     }
 
     pub fn expect_nothing_left(&mut self) {
-        assert_eq!(self.ask(0, Request::Delete(self.job)), Reply::Ok);
+        assert_eq!(self.ask(self.home(), Request::Delete(self.job)), Reply::Ok);
+        if self.home() != 0 {
+            self.apply(self.home(), [Command::TendNames]);
+        }
         self.pass_time(1000);
         for at in self.live() {
             let left =
@@ -436,7 +455,7 @@ impl Story {
         })
     }
 
-    fn live(&self) -> Vec<usize> {
+    pub fn live(&self) -> Vec<usize> {
         (0..self.banks.len()).filter(|&at| self.gone != Some(at)).collect()
     }
 

@@ -3,7 +3,7 @@
 //! The workers here draw real marks, so a job that is `Done` has also satisfied its second witness.
 
 mod at_random;
-mod cast;
+pub mod cast;
 
 use allback_catalog::Change;
 use allback_protocol::commit::{Commit, Flush, Refusal, Reply, Request};

@@ -1,0 +1,71 @@
+//! Decides whether a task that is given up sends its job back.
+//!
+//! The task may have read a table that was written off, and only its own code knows. So the job goes back if anything has
+//! been written off since its tables were made. If the fault is the task's, it will fail again.
+//!
+//! Only the job's home knows that it is protected, and only the first bank is sure to know of every write-off. So a report
+//! with a **doubt** visits both. Its share keeps the job from ending or being cut meanwhile.
+
+use allback_protocol::membership::WriteOffs;
+use allback_protocol::message::Lane;
+use allback_protocol::{BankId, JobId};
+use serde::{Deserialize, Serialize};
+
+use crate::Bank;
+use crate::bank::channel::Item;
+use crate::bank::jobs::Job;
+use crate::bank::task::Task;
+use crate::bank::task_report::TaskReport;
+
+/// What a report says of a task that was given up.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Doubt {
+    Raised,
+    /// It has passed the first bank, which knew of these.
+    Dated(WriteOffs),
+}
+
+/// Tells its job's home of a task that is replaced or parked. The task itself does not wait for that.
+pub(in crate::bank) fn raise(bank: &mut Bank, task: &mut Task) {
+    if !task.is_cleanup() {
+        let escrow = task.escrow_for(task.job(), &mut bank.ledger);
+        let report = TaskReport::empty(bank.ledger.split(&mut task.job));
+        bank.send_home(TaskReport { escrow, doubt: Some(Doubt::Raised), ..report });
+    }
+}
+
+/// A report passes this bank.
+pub(in crate::bank) fn date(bank: &Bank, report: &mut TaskReport) {
+    if let Some(doubt @ Doubt::Raised) = &mut report.doubt
+        && bank.id == BankId::FIRST
+    {
+        *doubt = Doubt::Dated(bank.directory.membership().write_offs());
+    }
+}
+
+/// At its job's home: strands the job if a report calls for that, or has the first bank date it. Gives it back if it is to be filed.
+pub(in crate::bank) fn weigh(bank: &mut Bank, report: TaskReport) -> Option<TaskReport> {
+    let id = report.share.account();
+    match report.doubt {
+        Some(Doubt::Dated(latest)) => _ = strand_if_older(bank, id, latest),
+        Some(Doubt::Raised) if bank.jobs.get(id).is_some_and(Job::can_go_back) => {
+            if !strand_if_in_doubt(bank, id) {
+                let item = Item::TaskReport(report.into());
+                bank.channels.with(BankId::FIRST).push(Lane::Work, &item);
+                return None;
+            }
+        }
+        Some(Doubt::Raised) | None => {}
+    }
+    Some(report)
+}
+
+/// Strands a job that has failed at something, if it can go back and this bank knows of a write-off that may be the cause.
+pub(in crate::bank) fn strand_if_in_doubt(bank: &mut Bank, id: JobId) -> bool {
+    strand_if_older(bank, id, bank.directory.membership().write_offs())
+}
+
+fn strand_if_older(bank: &mut Bank, id: JobId, latest: WriteOffs) -> bool {
+    let protection = bank.jobs.get(id).and_then(Job::protection);
+    protection.is_some_and(|it| it.began_in.is_before(latest)) && super::strand(bank, id)
+}
