@@ -12,6 +12,7 @@
 
 **The fix.** The client notes the write-offs before it imports, and the home dates the account by those. That also holds for a protected `resume`.
 A task that is replaced, parked or failed sends its home a report with a share, which the home has the first bank date. The share keeps the job from ending or being cut until then.
+A task could also catch the error, and call its goal unproved. So a run has its bank send such a report before it is told of a lost table.
 
 | option | |
 |---|---|
@@ -19,6 +20,6 @@ A task that is replaced, parked or failed sends its home a report with a share, 
 | Send the task home before it is replaced | Every job with `on_failure` would wait for its home, and its replacements would gather on the home's workers. |
 | Strand the job when its count of replaced tasks rises | A backup could be cut in between, and the home may still not know of the write-off. |
 
-**Cost.** One small report for each task that is replaced or parked. While the first bank is down, a protected job whose task has failed runs on, but it could have had no verdict anyway.
+**Cost.** One small report for each task that is replaced or parked, and one commit for each read of a table that was written off. While the first bank is down, a protected job whose task has failed runs on, but it could have had no verdict anyway.
 
-**Tests.** The stories `a_write_off_during_an_import_counts…`, `a_task_that_is_given_up_after_a_write_off…` and `a_task_is_replaced_while_its_home_is_out_of_reach…`.
+**Tests.** The stories `a_write_off_during_an_import_counts…`, `a_task_that_is_given_up_after_a_write_off…` and `a_task_is_replaced_while_its_home_is_out_of_reach…`, and `a_task_that_catches_the_error_for_a_lost_table…`.

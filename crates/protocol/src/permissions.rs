@@ -99,6 +99,7 @@ impl Role {
             | Request::KeepOutput { .. } => self != Role::Worker,
             // It takes a share of a table by its id alone, on the word of a loan.
             Request::KeepBorrowed(_) => self.is_trusted(),
+            Request::MetLoss(_) => self.is_trusted(),
             _ => true,
         }
     }

@@ -17,7 +17,7 @@ use allback_worker::Outcome;
 use super::{Identity, Table};
 use crate::checker::bounds::bound;
 use crate::checker::{Hold, job_name};
-use crate::{Mission, ms};
+use crate::{Mission, TaskNo, ms};
 
 /// A mission, and what its client has written down about it.
 pub(crate) struct Diary {

@@ -245,9 +245,11 @@ impl Bank {
         let waiting =
             self.parts.change(job, |it| it.goals.share(ledger).or_else(|| it.scopes.share(ledger)));
         let waiting = waiting.or_else(|| self.escrows.share_of(job, ledger));
-        if waiting.is_some() {
-            return waiting;
-        }
+        waiting.or_else(|| self.share_of_held(job))
+    }
+
+    /// A share of the job, if any worker holds a task of it.
+    pub(super) fn share_of_held(&mut self, job: JobId) -> Option<Share> {
         let holders = self.identities.live.values_mut();
         let mut holders =
             holders.filter(|it| it.tasks.sizes().of(job) + it.tasks.sizes().of(CLEANUPS) > 0);

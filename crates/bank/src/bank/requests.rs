@@ -106,6 +106,10 @@ impl Bank {
                 Ok(Reply::Ok)
             }
             Request::Ping => Ok(Reply::Ok),
+            Request::MetLoss(job) => {
+                rewind::doubts::raise_for_a_run(self, job);
+                Ok(Reply::Ok)
+            }
             Request::AwaitFirm(escrow) => escrows::await_firm(self, worker, escrow),
             Request::CheckFlush { task, name, digest, is_second } => {
                 let task = self.identities.committing(worker).tasks.get_mut(&task);

@@ -215,6 +215,32 @@ fn a_job_that_has_lost_a_table_before_its_first_backup_fails_once_that_is_writte
 }
 
 #[test]
+fn a_task_that_catches_the_error_for_a_lost_table_still_sends_its_job_back() {
+    let turn = Turn::take();
+    let up = banks_alone(&turn, 1);
+    let (client, spot, gate) =
+        (up.client(), machines(&turn, &up, "spot"), Gate::new(&turn, "gate"));
+    let read = Do::Try(Do::Read(client.put(pattern(3000)).unwrap()).into());
+    let backups = Backups::new(turn.path("place"), HOUR).rewind_after(HOUR);
+    let task = Do::All(vec![Do::Wait(gate.clone()), read]);
+    let job = client.with_backups(backups).submit("job", &task).unwrap();
+    gate.first_arrival();
+    drop(spot);
+    gate.open();
+    let (_new, mut disks) = (machines(&turn, &up, "new"), Vec::new());
+    within(60, "the status names the table", || {
+        for wait in client.waits(job.id()).unwrap() {
+            let Need::Copy(_, named) = wait.need else { continue };
+            disks = named.iter().map(ToString::to_string).collect();
+        }
+        !disks.is_empty()
+    });
+    up.run(&format!("write-off disks {} --json", disks.join(" "))).json();
+    let status = done(&job);
+    assert_eq!((status.rewinds, status.counters.get("bytes")), (1, Some(&3000)));
+}
+
+#[test]
 fn a_client_that_has_left_still_gets_the_verdict_that_it_waits_for() {
     let turn = Turn::take();
     let up = Up::with_test_tasks(&turn, "--banks 1 --workers 3");

@@ -150,6 +150,8 @@ pub enum Do {
     CrashUnless(PathBuf),
     /// Emits an object that has a clean-up.
     PutObject,
+    /// Does this, and carries on if it errs.
+    Try(Box<Do>),
 }
 
 /// Holds tasks until a test opens it, and tells the test who has arrived.
@@ -207,6 +209,7 @@ impl Task for Do {
                 let table = cx.put(pattern(len))?;
                 cx.emit(&table)?;
             }
+            Do::Try(step) => _ = step.run(cx),
             Do::PutObject => {
                 let object = cx.put_object("somewhere", &Do::All(Vec::new()))?;
                 cx.emit(&object)?;

@@ -1,8 +1,8 @@
 //! Decides the fate of each escrow, once, and carries it out.
 
-use allback_protocol::EscrowId;
 use allback_protocol::message::Lane;
 use allback_protocol::task::Place;
+use allback_protocol::{BankId, EscrowId, JobId};
 
 use super::{Escrow, Fate, Subject, fail_job, members};
 use crate::Bank;
@@ -46,6 +46,14 @@ pub(in crate::bank) fn doom(bank: &mut Bank, id: EscrowId) {
         bank.escrows.watchers.insert((Subject::Account(id), id));
         bank.escrows.note_change(Subject::Account(id));
     }
+}
+
+/// The same for those of a job, or for as many as one entry has time for.
+pub(in crate::bank) fn doom_some_of(bank: &mut Bank, job: JobId) {
+    let (of_job, first) = (Subject::Account(job), EscrowId::new(BankId::FIRST, 0));
+    let all = bank.escrows.watchers.range((of_job, first)..).take_while(|it| it.0 == of_job);
+    let some = Vec::from_iter(all.take(bank.budget().left()).map(|&(_, id)| id));
+    some.into_iter().for_each(|id| doom(bank, id));
 }
 
 /// The same at once, so that it cannot be paid.

@@ -28,7 +28,7 @@ use allback_protocol::{AccountId, BankId, EscrowId, JobId, TableId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::deposit::open;
-pub(super) use self::fates::{ask_to_void, close, doom, review, revoke};
+pub(super) use self::fates::{ask_to_void, close, doom, doom_some_of, review, revoke};
 pub(super) use self::members::{await_firm, fail_job, shed, tend, why_unknown};
 use self::pen::Pen;
 pub(super) use self::pen::pass;

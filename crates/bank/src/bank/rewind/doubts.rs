@@ -1,4 +1,4 @@
-//! Decides whether a task that is given up sends its job back.
+//! Decides whether a task that is given up, or has met a lost table, sends its job back.
 //!
 //! The task may have read a table that was written off, and only its own code knows. So the job goes back if anything has
 //! been written off since its tables were made. If the fault is the task's, it will fail again.
@@ -17,7 +17,7 @@ use crate::bank::jobs::Job;
 use crate::bank::task::Task;
 use crate::bank::task_report::TaskReport;
 
-/// What a report says of a task that was given up.
+/// What a report says of such a task.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Doubt {
     Raised,
@@ -31,6 +31,14 @@ pub(in crate::bank) fn raise(bank: &mut Bank, task: &mut Task) {
         let escrow = task.escrow_for(task.job(), &mut bank.ledger);
         let report = TaskReport::empty(bank.ledger.split(&mut task.job));
         bank.send_home(TaskReport { escrow, doubt: Some(Doubt::Raised), ..report });
+    }
+}
+
+/// The same for a run that has met a lost table, and may catch that error and carry on. If no worker here holds a task of
+/// its job, it descends from none, and will not count.
+pub(in crate::bank) fn raise_for_a_run(bank: &mut Bank, job: JobId) {
+    if let Some(share) = bank.share_of_held(job) {
+        bank.send_home(TaskReport { doubt: Some(Doubt::Raised), ..TaskReport::empty(share) });
     }
 }
 

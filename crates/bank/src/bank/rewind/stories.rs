@@ -430,3 +430,24 @@ fn two_clusters_with_one_history_draw_different_eras() {
     });
     assert_ne!(eras[0], eras[1]);
 }
+
+#[test]
+fn a_run_that_has_met_a_lost_table_sends_its_job_back_though_it_carries_on() {
+    let (mut story, _) = backed_up(2, |_| {});
+    story.write_off_a_disk();
+    assert_eq!(story.ask(2, Request::MetLoss(story.job)), Reply::Ok);
+    story.run_all();
+    assert!(story.is_stranded());
+}
+
+#[test]
+fn a_backup_waits_only_briefly_for_a_table_that_cannot_be_saved() {
+    let (mut story, _) = backed_up(2, |_| {});
+    story.put("a", Run::spawning([at(1, "reader")]));
+    assert!(story.try_to_back_up().is_none());
+    let tasks = story.back_up().into_iter().flat_map(|page| match page {
+        Page::Tasks(all) => all,
+        _ => Vec::new(),
+    });
+    assert!(tasks.map(|it| it.payload).eq([b"a"]));
+}

@@ -17,11 +17,14 @@ use super::reading::{self, Cursor};
 use super::{Message, Spoiled, Terms, send};
 use crate::Bank;
 use crate::bank::deferred::Budget;
+use crate::bank::escrows;
 use crate::bank::parts::PartId;
 
 /// A job is not taken to be at rest until it has kept still for this long. Otherwise each of the commits in which
 /// workers hand back its tasks would cost a cut.
 const QUIET_MS: u64 = 20;
+/// A job stands still for at most so long while its large tables are being saved. Their putters then run again after the cut.
+const SAVES_MS: u64 = 2500;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Part {
@@ -148,6 +151,9 @@ impl Part {
                 self.tell_home(bank, Message::AtRest);
             }
             Stage::Settling(_) => {
+                if self.grace_ends_ms.is_some_and(|at_ms| now_ms >= at_ms + SAVES_MS) {
+                    escrows::doom_some_of(bank, job);
+                }
                 bank.parts.watch(job);
                 self.stage = Stage::Settling(now_ms + QUIET_MS);
             }
