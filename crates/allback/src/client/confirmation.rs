@@ -75,7 +75,7 @@ impl Confirmations {
         let (tables, identity) = (searcher.tables_of(job)?, searcher.identity()?);
         self.tell_of_missing(searcher, job);
         let verified = self.by_job.lock().entry(job).or_default().verified.clone();
-        let found = identity.find_copies(&tables, &verified)?;
+        let found = searcher.0.background.wait(identity.store.find_copies(&tables, &verified));
         match found {
             Err(MoveError::Table(StoreError::Lost(table))) => {
                 searcher.tell_home(Order::Refute(job, table))?

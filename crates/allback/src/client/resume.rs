@@ -88,7 +88,8 @@ impl Client {
             let home = self.locate(Matter::Jobs(job.home()))?;
             identity.request_table(forward(home, &Request::KeepProgram(job))?)
         })?;
-        match identity.find_copies(&[program.account()], &Verified::default())? {
+        let (tables, verified) = ([program.account()], Verified::default());
+        match self.0.background.wait(identity.store.find_copies(&tables, &verified)) {
             Err(MoveError::NoCopy(_) | MoveError::Table(StoreError::Lost(_))) => Err(Error::NotResumed(
                 "its new program was lost before a backup had it: repeat `allback retry --program`".into(),
             )),

@@ -1,4 +1,4 @@
-//! Makes the tables of a suspended job anew, and looks whether those of a protected one are still there.
+//! Makes the tables of a suspended job anew.
 
 use std::collections::HashSet;
 use std::panic::resume_unwind;
@@ -8,7 +8,7 @@ use std::thread;
 use allback_place::{Index, Storage};
 use allback_protocol::nesting::Extent;
 use allback_protocol::{BankId, TableId};
-use allback_store::{Found, MoveError, StoreError, Verified};
+use allback_store::{MoveError, StoreError};
 
 use super::{Identity, NewTable};
 use crate::{Error, TableRef};
@@ -29,17 +29,6 @@ pub(crate) fn import_tables(
     match identity.wait_for(identity.store.import(storage, index, &ids))? {
         Err(MoveError::Table(StoreError::Freed(_))) => Err(Error::Fenced),
         outcome => Ok(outcome.map(|()| tables)?),
-    }
-}
-
-impl Identity {
-    /// Asks the [store](allback_store::Store::find_copies), unless this identity ends first.
-    pub(crate) fn find_copies(
-        self: &Arc<Self>,
-        tables: &[TableId],
-        verified: &Verified,
-    ) -> Result<Result<Found, MoveError>, Error> {
-        self.wait_for(self.store.find_copies(tables, verified))
     }
 }
 
