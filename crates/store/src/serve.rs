@@ -120,12 +120,14 @@ async fn answer(
         Wish::Save(save) => {
             arrival::receive(node, table, save, is_trusted, incoming, outgoing).await
         }
+        Wish::HasCopy => match node.folder.as_ref().is_some_and(|it| it.contains(table)) {
+            true => Ok(Reply::Saved),
+            false => Err(Refusal::NoCopy.into()),
+        },
         Wish::Errand(order) => {
             busy(outgoing, Box::pin(errands::serve(node, *order)).map(Ok)).await.map(Reply::Errand)
         }
-        Wish::Vouch { digest, reads } => {
-            busy(outgoing, errands::vouch(node, table, digest, reads)).await
-        }
+        Wish::Vouch(digest) => busy(outgoing, errands::vouch(node, table, digest)).await,
         Wish::Repair(save) => tokio::select! {
             outcome = arrival::receive(node, table, save, is_trusted, incoming, outgoing) => outcome,
             error = upkeep::given_up(node) => Err(error.into()),

@@ -59,12 +59,10 @@ pub(crate) enum Wish {
     /// A save that is given up once the disk is, since home can then name another.
     Repair(Save),
     Errand(Box<Order>),
-    /// Whether it has a saved copy with this digest.
-    Vouch {
-        digest: Digest,
-        /// Whether it is to check all of that first.
-        reads: bool,
-    },
+    /// Asks whether the disk still has its copy. Answered by [`Reply::Saved`].
+    HasCopy,
+    /// The same, once it has read all of that, and found it to have this digest.
+    Vouch(Digest),
 }
 
 /// Begins one of the streams that bring the chunks of a new copy.
@@ -233,8 +231,8 @@ impl Wish {
             Wish::Get { digest, .. } => digest.len,
             Wish::Parts { ranges, .. } => ranges.len().saturating_mul(CHUNK_BYTES) as u64,
             Wish::Save(save) | Wish::Repair(save) => save.manifest.len(),
-            Wish::Vouch { digest, reads: true } => digest.len,
-            Wish::Unsaved { .. } | Wish::Vouch { .. } => 0,
+            Wish::Vouch(digest) => digest.len,
+            Wish::Unsaved { .. } | Wish::HasCopy => 0,
             Wish::Errand(_) => allback_place::OBJECT_BYTES as u64,
         }
     }

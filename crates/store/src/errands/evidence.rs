@@ -54,7 +54,7 @@ async fn find_one(node: &StoreState, table: TableId, verified: &Verified) -> Res
     let is_unread = |disk| !verified.0.lock().contains(&(table, disk));
     disks.sort_by_key(|disk| is_unread(disk.id));
     for disk in &disks {
-        let wish = Wish::Vouch { digest, reads: is_unread(disk.id) };
+        let wish = if is_unread(disk.id) { Wish::Vouch(digest) } else { Wish::HasCopy };
         let mut question = Question(encode(&Request { to: node.name(disk.id), table, wish }));
         if node.peers.call(disk, &mut question).await.is_ok() {
             verified.0.lock().insert((table, disk.id));
@@ -81,16 +81,14 @@ pub(crate) async fn vouch(
     node: &StoreState,
     table: TableId,
     digest: Digest,
-    reads: bool,
 ) -> Result<Reply, Failure> {
     let folder = node.folder.as_ref().ok_or(Refusal::NoCopy)?;
     let _turn = node.errands.0.acquire().await;
     let look = async {
         if folder.clone().read(table).await?.manifest.digest(table) != digest {
             return Err(Refusal::NoCopy.into());
-        } else if reads {
-            folder.verify(table).await?;
         }
+        folder.verify(table).await?;
         Ok(Reply::Saved)
     };
     let outcome = look.await;
