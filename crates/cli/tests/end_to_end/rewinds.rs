@@ -182,6 +182,7 @@ fn a_job_is_not_done_with_a_result_whose_every_copy_is_damaged() {
     let up = banks_alone(&turn, 1);
     let (client, _spot, gate) =
         (up.client(), machines(&turn, &up, "spot"), Gate::new(&turn, "gate"));
+    eventually("all have joined", || total(&client, |bank| bank.workers.len() as u64) == 3);
     let job = submit_until(&gate, &client, &turn.path("place"), vec![Do::Put { len: LEN }]);
     for disk in ["spot0", "spot1", "spot2"] {
         eventually("the disk's copy is damaged", || damage(&turn.path(disk)) > 0);
