@@ -182,11 +182,10 @@ fn a_job_is_not_done_with_a_result_whose_every_copy_is_damaged() {
     let up = banks_alone(&turn, 1);
     let (client, _spot, gate) =
         (up.client(), machines(&turn, &up, "spot"), Gate::new(&turn, "gate"));
-    eventually("all have joined", || total(&client, |bank| bank.workers.len() as u64) == 3);
     let job = submit_until(&gate, &client, &turn.path("place"), vec![Do::Put { len: LEN }]);
-    for disk in ["spot0", "spot1", "spot2"] {
-        eventually("the disk's copy is damaged", || damage(&turn.path(disk)) > 0);
-    }
+    // A cluster that began with one worker keeps one copy.
+    let damage_all = || ["spot0", "spot1", "spot2"].map(|disk| damage(&turn.path(disk)));
+    eventually("that is damaged", || damage_all().into_iter().sum::<usize>() == 1);
     gate.open();
     assert_eq!(done(&job).rewinds, 1);
     let table: TableRef = job.results().next().unwrap().unwrap();
