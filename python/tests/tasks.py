@@ -820,4 +820,4 @@ def hand_on_an_unsaved_table(cx, how, folder):
 
 @allback.task
 def len_of_table(cx, table):
-    cx.add("bytes", len(table))
+    cx.add("bytes", table.nbytes)

@@ -21,7 +21,7 @@ mod fates;
 mod members;
 mod pen;
 #[cfg(test)]
-mod stories;
+pub(super) mod stories;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,7 +31,9 @@ use allback_protocol::{AccountId, BankId, EscrowId, JobId, TableId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::deposit::open;
-pub(super) use self::fates::{ask_to_void, close, doom, note_curtailed, review, revoke};
+pub(super) use self::fates::{
+    ask_to_void, close, doom, doom_some_of, note_curtailed, review, revoke,
+};
 pub(super) use self::members::{await_firm, fail_job, shed, tend, why_unknown};
 use self::pen::Pen;
 pub(super) use self::pen::pass;
