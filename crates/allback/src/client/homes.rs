@@ -65,6 +65,17 @@ impl Homes {
         }
     }
 
+    /// Whether the leader of `bank` has been heard lately. A slow answer counts while it is on its way.
+    pub fn hears(&self, bank: BankId) -> bool {
+        self.banks.line(bank).is_some_and(|line| line.has_leader())
+    }
+
+    /// One of the cluster's banks of which that is not so.
+    pub async fn silent_bank(&self) -> Result<Option<BankId>, Error> {
+        self.refresh().await?;
+        Ok(self.banks.known().into_iter().find(|(_, line)| !line.has_leader()).map(|it| it.0))
+    }
+
     /// Asks one bank. It gives [`Refusal::Elsewhere`] if another turns out to be the home.
     pub async fn ask_at(&self, bank: BankId, query: Query) -> Result<Answer, Error> {
         let (first, matter) = (&self.banks.first, query.matter());

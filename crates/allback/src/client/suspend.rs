@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use allback_place::{Draft, Location, PlaceError, Saved, Storage};
-use allback_protocol::JobId;
 use allback_protocol::commit::{Refusal, Reply, Request};
 use allback_protocol::message::{Answer, Query};
 use allback_protocol::status::{JobStatus, Verdict};
 use allback_protocol::suspension::{Audit, Cut, LEASE, Mode, Order, Progress};
+use allback_protocol::{BankId, JobId};
 use allback_store::{MoveError, Store, StoreError};
 use futures_util::stream::{self, FuturesOrdered, StreamExt, TryStreamExt};
 use tokio::time::{sleep, timeout};
@@ -195,7 +195,7 @@ impl Attempt<'_> {
             }
         }
         Err(Error::NotSuspended(format!(
-            "its banks have let go of it {MOST_CUTS} times, as when they do not hear from this machine for {} s",
+            "its banks have let go of it {MOST_CUTS} times, as when one has no link to this machine for {} s",
             LEASE.as_secs()
         )))
     }
@@ -222,6 +222,9 @@ impl Attempt<'_> {
 
     async fn copy(&self, job: &JobStatus, draft: &mut Option<Draft>) -> Result<JobCopy, Error> {
         let ended = async |verdict| find_copy(Ok(self.storage.clone()), job, &verdict).await;
+        if let Some(verdict) = self.reach_banks().await? {
+            return ended(verdict).await;
+        }
         let cut = match self.cut().await? {
             Ok(cut) => cut,
             Err(verdict) => return ended(verdict).await,
@@ -261,6 +264,25 @@ impl Attempt<'_> {
         }
     }
 
+    /// Waits until every bank answers, or gives the job's verdict. A cut that this machine cannot read would only
+    /// pause the job, and keep other clients from theirs.
+    async fn reach_banks(&self) -> Result<Option<Verdict>, Error> {
+        let (homes, mut warn_at) = (&self.client.0.homes, Instant::now() + WARN_EVERY);
+        while let Some(bank) = homes.silent_bank().await? {
+            let status =
+                super::one_job(homes.ask(Query::Job { job: self.job, wait: false }).await?)?;
+            if status.verdict.is_some() {
+                return Ok(status.verdict);
+            }
+            if Instant::now() > warn_at {
+                tracing::warn!("waiting for bank {bank}, which does not answer this machine");
+                warn_at = Instant::now() + WARN_EVERY;
+            }
+            sleep(POLL).await;
+        }
+        Ok(None)
+    }
+
     /// Has the banks take a cut, unless the job ends first.
     async fn cut(&self) -> Result<Result<Cut, Verdict>, Error> {
         let mut warn_at = Instant::now() + WARN_EVERY;
@@ -287,10 +309,8 @@ impl Attempt<'_> {
 
     /// Writes all of a cut, and says how large the copy is.
     async fn write(&self, cut: &Cut, draft: &mut Draft) -> Result<u64, Error> {
-        let mut queries = cut.parts.iter().flat_map(|part| {
-            (0..part.pages).map(|page| Query::CutPage { cut: cut.id, bank: part.bank, page })
-        });
-        let ask = |query| async { (Instant::now(), self.client.0.homes.ask(query).await) };
+        let mut queries = cut.parts.iter().flat_map(|it| (0..it.pages).map(|page| (it.bank, page)));
+        let ask = |(bank, page)| async move { (Instant::now(), self.page(cut, bank, page).await) };
         let (mut answers, mut ahead) = (FuturesOrdered::new(), 1_usize);
         let (mut audit, mut tables) = (Audit::default(), BTreeSet::new());
         loop {
@@ -311,6 +331,25 @@ impl Attempt<'_> {
         let earlier = (draft.earlier_tables().await?, most_age);
         let index = self.store.export(&tables, place, earlier).await.inspect_err(self.on_fault)?;
         Ok(draft.seal(&index).await?)
+    }
+
+    /// Gives the cut up once the page's bank has been silent for a [`LEASE`] in all, since renewals would keep it for ever.
+    async fn page(&self, cut: &Cut, bank: BankId, page: u64) -> Result<Answer, Error> {
+        let homes = &self.client.0.homes;
+        let silence = async {
+            let mut left = LEASE;
+            while !left.is_zero() {
+                sleep(RENEW_EVERY).await;
+                if !homes.hears(bank) {
+                    left = left.saturating_sub(RENEW_EVERY);
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            answer = homes.ask(Query::CutPage { cut: cut.id, bank, page }) => answer,
+            () = silence => Err(Refusal::CutGone.into()),
+        }
     }
 
     /// A job does not end for a copy that its own cluster could not resume.

@@ -22,6 +22,7 @@ mod contents;
 mod copies;
 mod costs;
 mod crashes;
+mod cut_off_clients;
 mod docs;
 mod downloads;
 mod drains;
