@@ -1,4 +1,4 @@
-//! The runs of a job whose home is down leave their slots to other jobs, whatever they wait for.
+//! The runs of a job whose home is down, or which is frozen, leave their slots to other jobs, whatever they wait for.
 
 use std::fs;
 use std::thread::sleep;
@@ -12,17 +12,20 @@ use crate::homes::name_at;
 use crate::replicas::Site;
 use crate::tasks::{Do, Gate};
 
-/// Improves a bound until it is stopped.
+/// Improves a bound until it is stopped. It passes one gate as it begins, and the other once it is asked to drain.
 #[derive(Serialize, Deserialize)]
-pub struct Bidder(Gate);
+pub struct Bidder(Gate, Gate);
 
 impl Task for Bidder {
     const NAME: &'static str = "bidder";
 
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         Do::Wait(self.0).run(cx)?;
-        let mut score = 0;
+        let (mut score, mut draining) = (0, Some(self.1));
         while !cx.is_cancelled() {
+            if let Some(gate) = draining.take_if(|_| cx.is_draining()) {
+                Do::Wait(gate).run(cx)?;
+            }
             score += 1;
             cx.offer_max("best", score, &())?;
             sleep(Duration::from_millis(20));
@@ -38,24 +41,26 @@ fn names_by_home(client: &Client) -> [String; 2] {
 #[test]
 fn an_offer_to_a_job_that_was_left_frozen_keeps_no_slot() {
     let turn = Turn::take();
-    let mut site = Site::start(&turn, 2);
-    let (client, gate) = (connect(&site.join()), Gate::new(&turn, "gate"));
+    let site = Site::start(&turn, 2);
+    let (client, gates) =
+        (connect(&site.join()), ["began", "drains"].map(|it| Gate::new(&turn, it)));
     let mut worker = std::process::Command::new(std::env::current_exe().unwrap());
     worker.args(["--exact", "tasks::worker_program", "--ignored", "--nocapture"]);
     worker.env("ALLBACK_JOIN", site.join()).env("ALLBACK_BANK", "0");
     let _worker = Process::start(worker.env("ALLBACK_SLOTS", "1"));
     let [other, frozen] = names_by_home(&client);
-    gate.open();
-    client.submit(&frozen, &Bidder(gate.clone())).unwrap();
-    eventually("it has the slot", || !gate.arrived().is_empty());
+    gates.iter().for_each(Gate::open);
+    let [began, drains] = gates;
+    let job = client.submit(&frozen, &Bidder(began.clone(), drains.clone())).unwrap();
+    eventually("it has the slot", || !began.arrived().is_empty());
 
-    let mut suspend = site.command(&format!("suspend {frozen} --grace 3s --to"));
-    let _suspend = Process::start(suspend.arg(turn.path("copy")));
-    // The first bank freezes the job when the grace is over, and only its home could thaw it.
-    sleep(Duration::from_secs(2));
-    (0..3).for_each(|seat| site.stop(1, seat));
-    sleep(Duration::from_secs(5));
+    let mut suspend = site.command(&format!("suspend {frozen} --grace 4s --to"));
+    let suspend = Process::start(suspend.arg(turn.path("copy")));
+    eventually("it is paused", || !drains.arrived().is_empty());
+    // The job is frozen from the end of the grace to that of the lease. At any other time it keeps the only slot.
+    drop(suspend);
     done(&client.submit(&other, &Do::Count).unwrap());
+    assert_eq!(job.status().unwrap().verdict, None);
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! Decides the fate of each escrow, once, and carries it out.
 
+use allback_protocol::EscrowId;
 use allback_protocol::message::Lane;
 use allback_protocol::task::Place;
-use allback_protocol::{BankId, EscrowId, JobId};
 
 use super::{Escrow, Fate, Subject, fail_job, members};
 use crate::Bank;
@@ -48,14 +48,6 @@ pub(in crate::bank) fn doom(bank: &mut Bank, id: EscrowId) {
     }
 }
 
-/// The same for those of a job, or for as many as one entry has time for.
-pub(in crate::bank) fn doom_some_of(bank: &mut Bank, job: JobId) {
-    let (of_job, first) = (Subject::Account(job), EscrowId::new(BankId::FIRST, 0));
-    let all = bank.escrows.watchers.range((of_job, first)..).take_while(|it| it.0 == of_job);
-    let some = Vec::from_iter(all.take(bank.budget().left()).map(|&(_, id)| id));
-    some.into_iter().for_each(|id| doom(bank, id));
-}
-
 /// The same at once, so that it cannot be paid.
 pub(in crate::bank) fn revoke(bank: &mut Bank, id: EscrowId) {
     if let Some(escrow) = bank.escrows.open.get_mut(&id) {
@@ -91,6 +83,11 @@ pub(super) fn decide(bank: &mut Bank, id: EscrowId) -> bool {
     // The members that a curtailed one has dropped must not warn their scope, which only its pen can prevent.
     let is_firm = is_firm && !bank.escrows.is_curtailed(id);
     if !is_firm && !is_void {
+        return false;
+    }
+    // Otherwise each save would cost a cut, and the job would stand until the last had ended.
+    if !is_void && bank.suspensions.is_frozen(understudy.job(), bank.clock.now_ms()) {
+        bank.escrows.put_off(id, understudy.job());
         return false;
     }
     let escrow = bank.escrows.remove(id).expect("it was just seen");

@@ -31,9 +31,7 @@ use allback_protocol::{AccountId, BankId, EscrowId, JobId, TableId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::deposit::open;
-pub(super) use self::fates::{
-    ask_to_void, close, doom, doom_some_of, note_curtailed, review, revoke,
-};
+pub(super) use self::fates::{ask_to_void, close, doom, note_curtailed, review, revoke};
 pub(super) use self::members::{await_firm, fail_job, shed, tend, why_unknown};
 use self::pen::Pen;
 pub(super) use self::pen::pass;
@@ -93,6 +91,8 @@ pub(super) enum Subject {
     Putter(WorkerId),
     /// It is lost, or it is this one and has been vacated.
     Bank(BankId),
+    /// A cut of this job has ended its pause. Only an escrow that would otherwise be firm watches for that.
+    Pause(JobId),
 }
 
 /// What one bank knows of an escrow of which it holds a share.
@@ -148,6 +148,24 @@ impl Escrows {
 
     pub(super) fn has_open_of(&self, job: JobId) -> bool {
         self.sizes.of(job) > 0
+    }
+
+    /// The understudies of a job's open escrows, from the one after `last`.
+    pub(super) fn understudies(
+        &self,
+        job: JobId,
+        last: Option<EscrowId>,
+    ) -> impl Iterator<Item = (EscrowId, &Task)> {
+        let (of_job, first) = (Subject::Account(job), EscrowId::new(BankId::FIRST, 0));
+        let rest = self.watchers.range((of_job, last.unwrap_or(first))..);
+        let ids = rest.take_while(move |it| it.0 == of_job).map(|it| it.1);
+        ids.filter(move |&id| Some(id) != last).map(|id| (id, &self.open[&id].understudy))
+    }
+
+    /// Every share in those escrows.
+    pub(super) fn shares_of(&self, job: JobId) -> impl Iterator<Item = &Share> {
+        self.understudies(job, None)
+            .flat_map(|(id, understudy)| understudy.shares().chain(self.open[&id].pen.shares()))
     }
 
     pub(super) fn remembered(&self) -> usize {
@@ -251,6 +269,12 @@ impl Escrows {
         first.filter(|(found, _)| *found == subject).map(|&(_, id)| id)
     }
 
+    /// Has an escrow reviewed once the pause of its job is over, and not for an earlier pause.
+    fn put_off(&mut self, id: EscrowId, job: JobId) {
+        self.watchers.insert((Subject::Pause(job), id));
+        self.changed.remove(&Subject::Pause(job));
+    }
+
     /// The next escrow to review, and why.
     fn pop_changed(&mut self) -> Option<(Subject, EscrowId)> {
         while let Some(&subject) = self.changed.first() {
@@ -271,7 +295,8 @@ impl Escrows {
 
     fn remove(&mut self, id: EscrowId) -> Option<Escrow> {
         let escrow = *self.open.remove(&id)?;
-        for subject in escrow.subjects(id).chain([Subject::Account(id)]) {
+        let occasional = [Subject::Account(id), Subject::Pause(escrow.understudy.job())];
+        for subject in escrow.subjects(id).chain(occasional) {
             self.watchers.remove(&(subject, id));
         }
         self.sizes.remove(escrow.memory_size());

@@ -441,10 +441,9 @@ fn a_run_that_has_met_a_lost_table_sends_its_job_back_though_it_carries_on() {
 }
 
 #[test]
-fn a_backup_waits_only_briefly_for_a_table_that_cannot_be_saved() {
+fn a_backup_does_not_wait_for_a_table_that_cannot_be_saved() {
     let (mut story, _) = backed_up(2, |_| {});
     story.put("a", Run::spawning([at(1, "reader")]));
-    assert!(story.try_to_back_up().is_none());
     let tasks = story.back_up().into_iter().flat_map(|page| match page {
         Page::Tasks(all) => all,
         _ => Vec::new(),

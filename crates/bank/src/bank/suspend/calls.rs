@@ -22,7 +22,7 @@ pub(super) const MOST_CALLS: usize = 32;
 /// After so many [flawed](Spoiled::Flawed) cuts, a call fails.
 const MOST_FLAWS: u32 = 5;
 /// A call fails if its job is still being stirred after this long, as by a user who keeps changing
-/// it. Otherwise a backup could keep it paused for good.
+/// it, or has not come to rest. Otherwise a backup could keep it paused for good.
 pub(super) const PATIENCE_MS: u64 = 300_000;
 /// The time since the last entry goes with its leader, so a lease is counted in steps of at most this.
 const TICK_MS: u64 = 1000;
@@ -43,7 +43,7 @@ pub(super) struct Call {
     parts: Vec<CutPart>,
     credit: Recount,
     flaws: u32,
-    /// When the grace of its first cut ended.
+    /// When the grace of its first cut ended, or its last whole one was spoiled.
     frozen_ms: u64,
 }
 
@@ -129,16 +129,22 @@ pub(super) fn handle(bank: &mut Bank, from: BankId, cut: CutId, message: Message
 /// Ends the calls that are of no more use, and begins those anew that a new bank must take part in.
 pub(super) fn tend(bank: &mut Bank) {
     for job in Vec::from_iter(bank.suspensions.calls.keys().copied()) {
-        let Call { ends_ms, cut, ref terms, ref stage, .. } = bank.suspensions.calls[&job];
+        let Call { ends_ms, cut, ref terms, ref stage, frozen_ms, .. } =
+            bank.suspensions.calls[&job];
         let is_backup = terms.mode == Mode::KeepRunning && *stage == Stage::Whole;
         let has_ended = bank.jobs.get(job).is_none_or(|job| job.fate().is_some());
         let is_cutting = matches!(stage, Stage::Resting | Stage::Copying);
         // Otherwise a backup would keep the job from running at the other banks for as long as one is down.
         let is_stuck = is_cutting && !bank.directory.away.is_empty();
+        let is_restless =
+            *stage == Stage::Resting && bank.clock.now_ms() >= frozen_ms + PATIENCE_MS;
         let ends_ms = if let Stage::PutOff(until_ms) = *stage { until_ms } else { ends_ms };
         let is_over = bank.clock.now_ms() >= ends_ms || terms.are_overtaken(&bank.directory);
         if is_over || is_stuck || has_ended && !is_backup {
             let_go(bank, job);
+        } else if is_restless {
+            let why = Spoiled::Hopeless("it has not come to rest".into());
+            handle(bank, bank.id, cut, Message::Spoiled(why));
         } else if is_cutting && bank.directory.ids().ne(terms.banks.iter().copied()) {
             handle(bank, bank.id, cut, Message::Spoiled(Spoiled::Stirred));
         }
@@ -215,17 +221,16 @@ impl Call {
     }
 
     fn try_again(&mut self, bank: &mut Bank, why: Spoiled) {
+        // The time in which a client has read a whole cut is no fault of the job's.
+        if self.stage == Stage::Whole {
+            self.frozen_ms = bank.clock.now_ms();
+        }
         let flaws = match why {
             Spoiled::CutOff => {
                 self.stage = Stage::PutOff(bank.clock.now_ms() + PUT_OFF_MS);
                 return self.tell_all(bank, || Message::Drop);
             }
-            Spoiled::Stirred
-                if self.stage == Stage::Whole
-                    || bank.clock.now_ms() < self.frozen_ms + PATIENCE_MS =>
-            {
-                self.flaws
-            }
+            Spoiled::Stirred if bank.clock.now_ms() < self.frozen_ms + PATIENCE_MS => self.flaws,
             Spoiled::Stirred => {
                 return self.fail(bank, "it has kept changing while it was copied".into());
             }

@@ -2,6 +2,8 @@
 //!
 //! Only the credit in the places that were copied is counted. So if a task is anywhere else, less is found than is out.
 
+use std::collections::BTreeSet;
+
 use allback_credit::{Credit, Recount, Share};
 use allback_protocol::{EscrowId, JobId};
 use serde::{Deserialize, Serialize};
@@ -20,9 +22,12 @@ pub(super) struct Witness {
     pub holders: i64,
     /// Commits change the tasks of workers without a stir, so those are compared before and after.
     with_workers: u64,
-    /// If a member of an escrow was found whose fate is not known here.
+    /// If a member of an escrow was found whose fate nobody knows.
     #[serde(default)]
     doubt: Option<Spoiled>,
+    /// The open escrows whose members were left out.
+    #[serde(default)]
+    pub left_out: BTreeSet<EscrowId>,
 }
 
 pub(super) fn missing() -> Spoiled {
@@ -33,7 +38,7 @@ impl Witness {
     /// Counts all but the shares in the job's graph, which may be millions.
     pub fn of(bank: &Bank, job: JobId) -> Witness {
         let (credit, with_workers) = (bank.ledger.recount(job), hash_held_tasks(bank, job));
-        let mut witness = Witness { credit, holders: 0, with_workers, doubt: None };
+        let mut witness = Witness { credit, with_workers, ..Witness::default() };
         let mut count = |credit: Credit| {
             if credit.0 == job {
                 witness.credit.count_held(credit);
@@ -49,6 +54,7 @@ impl Witness {
                 children.flat_map(|sums| sums.credit()).for_each(&mut count);
             }
         }
+        bank.escrows.shares_of(job).map(Share::credit).for_each(&mut count);
         let Some(part) = bank.parts.get(job) else { return witness };
         part.early_results.shares().for_each(|(_, share)| count(share.credit()));
         let queued = part.queues.values().flat_map(|queue| queue.sums_of_job());
@@ -63,14 +69,13 @@ impl Witness {
         self.credit.count_held(credit);
     }
 
-    /// Whether what is in this escrow belongs in the copy. The understudy of a void one is there instead.
+    /// Whether what is in this escrow belongs in the copy. The understudy of an open or void one is there instead.
     pub fn admits(&mut self, bank: &Bank, escrow: Option<EscrowId>) -> bool {
         let Some(escrow) = escrow else { return true };
         let fate = bank.fate(escrow);
         match fate {
             Fate::Firm | Fate::Void => {}
-            // Its home was at rest, so the news is on its way.
-            Fate::Open => _ = self.doubt.get_or_insert(Spoiled::Stirred),
+            Fate::Open => _ = self.left_out.insert(escrow),
             Fate::Lost => self.doubt = Some(Spoiled::Hopeless(escrows::why_unknown(bank, escrow))),
         }
         fate == Fate::Firm

@@ -13,6 +13,9 @@
 //! From the first step until the job goes on, it is **fixed**: the bank moves none of its tasks. So workers may die, leave and
 //! join, and none of that stirs it. What they held is [stranded](super::returned) meanwhile.
 //!
+//! No cut waits for a save. It takes an open [escrow](super::escrows) as if that were void: it has the understudy, and none of the
+//! members. The escrow itself goes on, but does not become firm while its job is frozen.
+//!
 //! A worker that is late to hear of the pause may still commit after that. It confirms nothing to its runs until the
 //! pause is over, and by then it has heard if the job has ended.
 //!
@@ -94,7 +97,7 @@ pub(super) enum Spoiled {
     Flawed(String),
     /// No other should be tried.
     Hopeless(String),
-    /// The sender has no link to some bank, and would wait for its markers.
+    /// The sender has no link to some bank, and would wait for its markers or orders.
     CutOff,
 }
 
@@ -147,6 +150,10 @@ impl Suspensions {
     /// The jobs that are paused here, in order.
     pub(super) fn paused(&self, now_ms: u64) -> Vec<(JobId, Pause)> {
         self.parts.iter().filter_map(|(&job, part)| Some((job, part.pause(now_ms)?))).collect()
+    }
+
+    pub(super) fn is_frozen(&self, job: JobId, now_ms: u64) -> bool {
+        self.parts.get(&job).and_then(|part| part.pause(now_ms)) == Some(Pause::Frozen)
     }
 
     pub(super) fn is_copying(&self) -> bool {
@@ -204,6 +211,11 @@ pub(super) fn note_arrival(bank: &mut Bank, item: &Item) {
     let job = match item {
         _ if bank.suspensions.parts.is_empty() => None,
         Item::Suspension(..) | Item::Settings(..) => None,
+        // Its home may have decided this before it came to rest, and then has no understudy in its part.
+        &Item::Firm(escrow) => {
+            let mut parts = bank.suspensions.parts.iter();
+            parts.find(|(_, part)| part.has_left_out(escrow)).map(|(&job, _)| job)
+        }
         Item::Return(credit) => Some(credit.credit().0),
         item => item.job(),
     };

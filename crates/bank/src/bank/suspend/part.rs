@@ -9,7 +9,7 @@ use allback_protocol::message::Lane;
 use allback_protocol::suspension::records::Page;
 use allback_protocol::suspension::{CutId, CutPart, Mode};
 use allback_protocol::window::Pause;
-use allback_protocol::{AccountId, BankId, ScopeId, TableId, codec};
+use allback_protocol::{AccountId, BankId, EscrowId, ScopeId, TableId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::credit::Witness;
@@ -17,14 +17,12 @@ use super::reading::{self, Cursor};
 use super::{Message, Spoiled, Terms, send};
 use crate::Bank;
 use crate::bank::deferred::Budget;
-use crate::bank::escrows;
+use crate::bank::escrows::Subject;
 use crate::bank::parts::PartId;
 
 /// A job is not taken to be at rest until it has kept still for this long. Otherwise each of the commits in which
 /// workers hand back its tasks would cost a cut.
 const QUIET_MS: u64 = 20;
-/// A job stands still for at most so long while its large tables are being saved. Their putters then run again after the cut.
-const SAVES_MS: u64 = 2500;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Part {
@@ -33,6 +31,9 @@ pub(super) struct Part {
     /// Until when the job's runs may save their progress. None once it has gone on.
     grace_ends_ms: Option<u64>,
     stage: Stage,
+    /// Whether it has yet to say that it is [copied](Message::Copied). Its stage forgets that if it is spoiled later.
+    #[serde(default)]
+    is_unreported: bool,
     witness: Witness,
     /// How many [markers](Message::Marker) have come.
     markers: usize,
@@ -82,9 +83,11 @@ pub(super) fn drop_overtaken(bank: &mut Bank) {
     let hands_over = bank.removal(bank.id) == Some(Removal::HandingOver);
     let is_overtaken = |_: &_, part: &mut Part| part.terms.are_overtaken(&bank.directory);
     for (job, mut part) in Vec::from_iter(bank.suspensions.parts.extract_if(.., is_overtaken)) {
-        part.release(bank);
         if part.may_end_its_job() && bank.knows(part.cut.home) && !hands_over {
+            part.release(bank);
             bank.suspensions.parts.insert(job, Part { stage: Stage::Overtaken, ..part });
+        } else {
+            part.end(bank);
         }
     }
 }
@@ -95,8 +98,8 @@ impl Part {
         old.into_iter().for_each(|old| old.end(bank));
         let (witness, markers, pages, tables) = Default::default();
         let grace_ends_ms = begun.or(Some(now_ms + terms.grace_ms()));
-        let stage = Stage::Settling(now_ms);
-        Part { cut, terms, grace_ends_ms, stage, witness, markers, pages, tables }
+        let (stage, is_unreported) = (Stage::Settling(now_ms), true);
+        Part { cut, terms, grace_ends_ms, stage, is_unreported, witness, markers, pages, tables }
     }
 
     pub fn pause(&self, now_ms: u64) -> Option<Pause> {
@@ -119,9 +122,13 @@ impl Part {
         self.cut == cut && matches!(self.stage, Stage::Copied)
     }
 
+    pub fn has_left_out(&self, escrow: EscrowId) -> bool {
+        self.witness.left_out.contains(&escrow)
+    }
+
+    /// If so, only the home knows whether the job may go on.
     fn may_end_its_job(&self) -> bool {
-        self.terms.mode != Mode::KeepRunning
-            && matches!(self.stage, Stage::Copied | Stage::Overtaken)
+        self.terms.mode != Mode::KeepRunning && !self.is_unreported
     }
 
     pub fn spoil(&mut self, why: Spoiled) {
@@ -137,9 +144,12 @@ impl Part {
 
     pub fn tend(&mut self, bank: &mut Bank) {
         let (job, now_ms) = (self.cut.job, bank.clock.now_ms());
+        if bank.directory.is_away(self.cut.home) && !self.may_end_its_job() {
+            self.go_on(bank);
+        }
         match self.stage {
             Stage::Settling(_) | Stage::AtRest | Stage::Copying(_) | Stage::Marked
-                if bank.directory.away.iter().any(|&it| it != self.cut.home) =>
+                if !bank.directory.away.is_empty() =>
             {
                 self.spoil(Spoiled::CutOff)
             }
@@ -151,9 +161,6 @@ impl Part {
                 self.tell_home(bank, Message::AtRest);
             }
             Stage::Settling(_) => {
-                if self.grace_ends_ms.is_some_and(|at_ms| now_ms >= at_ms + SAVES_MS) {
-                    escrows::doom_some_of(bank, job);
-                }
                 bank.parts.watch(job);
                 self.stage = Stage::Settling(now_ms + QUIET_MS);
             }
@@ -188,10 +195,7 @@ impl Part {
 
     fn hear(&mut self, bank: &mut Bank, message: Message) {
         match (message, &self.stage) {
-            (Message::GoOn, _) => {
-                self.grace_ends_ms = None;
-                bank.parts.unfix(self.cut.job);
-            }
+            (Message::GoOn, _) => self.go_on(bank),
             (_, Stage::Spoiled(_) | Stage::Overtaken) => {}
             (Message::Copy, _) => self.stage = Stage::Copying(Cursor::Job),
             (Message::Marker, _) => self.markers += 1,
@@ -200,11 +204,18 @@ impl Part {
         }
     }
 
+    fn go_on(&mut self, bank: &mut Bank) {
+        self.grace_ends_ms = None;
+        bank.parts.unfix(self.cut.job);
+        bank.escrows.note_change(Subject::Pause(self.cut.job));
+    }
+
     /// Says whether nothing is left to do for the job here, and if so, has all that it has for other banks set out.
     fn comes_to_rest(&self, bank: &mut Bank) -> bool {
         let job = self.cut.job;
+        // The grace serves saves too, since the copy lacks all that has been done in an open escrow.
         let awaits_runs = self.pause(bank.clock.now_ms()) == Some(Pause::Draining)
-            && !reading::holders(bank, job).is_empty();
+            && (bank.escrows.has_open_of(job) || !reading::holders(bank, job).is_empty());
         let agrees = Terms::now(self.terms.mode, &bank.directory).as_ref() == Some(&self.terms);
         // A cancellation could still take that back, and no marker would be behind its credit.
         let has_queued = bank.channels.queued().any(|(_, work)| work.jobs().any(|it| it == job));
@@ -266,7 +277,7 @@ impl Part {
                 let (pages, tables) = (self.pages.len() as u64, self.tables.len() as u64);
                 let scope_bytes =
                     bank.parts.get(self.cut.job).map_or(0, |it| it.scopes.bytes() as u64);
-                self.stage = Stage::Copied;
+                (self.stage, self.is_unreported) = (Stage::Copied, false);
                 bank.parts.stir(self.cut.job);
                 self.tell_home(
                     bank,
@@ -290,5 +301,6 @@ impl Part {
 
     fn end(mut self, bank: &mut Bank) {
         self.release(bank);
+        self.go_on(bank);
     }
 }

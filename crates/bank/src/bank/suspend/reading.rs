@@ -42,6 +42,7 @@ pub(super) enum Cursor {
     Held(Option<(WorkerId, TaskId)>),
     /// Where the next is.
     Queued(Option<(ReadyQueue, Spot)>),
+    Understudies(Option<EscrowId>),
 }
 
 /// Whether all that the bank has of the job is where a [`Cursor`] looks. The chores soon put it there.
@@ -56,7 +57,6 @@ pub(super) fn is_readable(bank: &Bank, job: JobId) -> bool {
     bank.parts.get(job).is_none_or(is_in_place)
         && bank.identities.stranded.workers(job).next().is_none()
         && !bank.cancelled.contains(&job)
-        && !bank.escrows.has_open_of(job)
         && !bank.shared.has_unrouted_of(job)
         && !bank.deferred.has_any_of(job)
 }
@@ -106,7 +106,8 @@ impl Cursor {
                 Cursor::Edges(_) => Cursor::Parts(None),
                 Cursor::Parts(_) => Cursor::Held(None),
                 Cursor::Held(_) => Cursor::Queued(None),
-                Cursor::Queued(_) => return None,
+                Cursor::Queued(_) => Cursor::Understudies(None),
+                Cursor::Understudies(_) => return None,
             };
             if page.is_some() {
                 return page;
@@ -191,6 +192,12 @@ impl Cursor {
                 witness.holders -= tasks.len() as i64;
                 Page::Tasks(admitted(tasks, bank, witness))
             }
+            Cursor::Understudies(last) => {
+                let rest = bank.escrows.understudies(job, *last);
+                let rest = rest.map(|(id, task)| (id, (task.escrow(), task.record(task.scope()))));
+                let tasks = fill(rest, last, |it| task_bytes(&it.1), budget)?;
+                Page::Tasks(admitted(tasks, bank, witness))
+            }
         })
     }
 }
@@ -218,7 +225,7 @@ fn fill<C, T>(
 /// A record, and the escrow that its task is in.
 type Escrowed<T> = (Option<EscrowId>, T);
 
-/// Leaves out the members of void escrows, and the scopes that they have opened.
+/// Leaves out the members of open and void escrows, and the scopes that they have opened.
 fn admitted<T>(records: Vec<Escrowed<T>>, bank: &Bank, witness: &mut Witness) -> Vec<T> {
     records.into_iter().filter(|it| witness.admits(bank, it.0)).map(|it| it.1).collect()
 }

@@ -284,6 +284,57 @@ fn a_pause_that_a_removal_has_overtaken_ends_with_any_later_cut_of_its_home() {
 }
 
 #[test]
+fn a_job_goes_on_without_its_home_unless_that_may_have_ended_it() {
+    // The pages go for lack of room, perhaps after the client has read them.
+    for (mode, markers, loses_pages, goes_on) in [
+        (STOP, 1, false, true),
+        (STOP, 1, true, true),
+        (STOP, 2, false, false),
+        (STOP, 2, true, false),
+        (Mode::KeepRunning, 1, false, true),
+        (Mode::KeepRunning, 2, false, true),
+    ] {
+        let (mut other, home) = (Home::new(), BankId(1));
+        other.learn(home);
+        let cut = CutId { job: JobId::new(home, 0), home, serial: 0 };
+        let hear = |other: &mut Home, message| {
+            super::handle(&mut other.0, home, cut, message);
+            for _ in 0..3 {
+                other.apply(Command::Clock { unix_ms: other.0.events.unix_ms + 20 });
+            }
+        };
+        let begin = Message::Begin(Terms::now(mode, &other.0.directory).unwrap());
+        let markers = std::iter::repeat_with(|| Message::Marker).take(markers);
+        [begin, Message::Copy].into_iter().chain(markers).for_each(|it| hear(&mut other, it));
+        if loses_pages {
+            other.0.suspensions.lose_pages();
+        }
+        assert!(other.0.windows.is_shut(cut.job));
+        other.apply(Command::Away(vec![home]));
+        assert_eq!(other.0.windows.is_shut(cut.job), !goes_on);
+
+        // No suspend may end with the part of a job that has gone on.
+        other.apply(Command::Away(Vec::new()));
+        hear(&mut other, Message::Marker);
+        let is_whole = other.0.suspensions.parts[&cut.job].is_whole_part_of(cut);
+        assert!(mode != STOP || !(goes_on && is_whole));
+        hear(&mut other, Message::Drop);
+        assert!(!other.0.windows.is_shut(cut.job));
+    }
+}
+
+#[test]
+fn a_job_that_never_comes_to_rest_goes_on_in_the_end() {
+    let mut home = Home::new();
+    home.learn(BankId(1));
+    let job = home.submit("job");
+    while let Progress::Cutting(_) = home.cut(job, 1, Mode::KeepRunning) {
+        assert!(home.0.events.unix_ms < 2 * PATIENCE_MS);
+    }
+    assert!(home.0.events.unix_ms >= PATIENCE_MS && home.goes_on(job));
+}
+
+#[test]
 fn no_job_stands_for_a_cut_between_two_other_banks() {
     let (mut home, mut other, ids) =
         (Home::new(), Home(Bank::new(BankId(1))), [0, 1, 2].map(BankId));

@@ -13,8 +13,6 @@ use allback_protocol::message::{BankInfo, Lane, Profile};
 use allback_protocol::names::Matter;
 use allback_protocol::scope::{Continuation, Piece};
 use allback_protocol::status::{JobStatus, Verdict};
-use allback_protocol::suspension::records::Page;
-use allback_protocol::suspension::{self, Mode, Progress};
 use allback_protocol::tables::{Digest, DiskId};
 use allback_protocol::task::{
     Delivery, Kind, Label, Members, Output, Place, Report, Spawn, TableIds, Tally,
@@ -308,31 +306,6 @@ impl Story {
         }
         assert!(self.live().iter().all(|&at| self.banks[at].removal(bank) == Some(end)));
         self.audits = true;
-    }
-
-    /// The tasks and continuations in a cut of the job, if one is whole within two seconds.
-    pub fn cut(&mut self) -> Option<Vec<String>> {
-        let order = suspension::Order::Cut { call: 1, mode: Mode::KeepRunning };
-        let request = Request::Suspend(self.job, order);
-        self.ask(0, request.clone());
-        self.pass_time(2000);
-        let cut = match self.ask(0, request) {
-            Reply::Suspension(Progress::Whole(cut)) => cut,
-            Reply::Suspension(Progress::Cutting(_)) => return None,
-            reply => panic!("{reply:?}"),
-        };
-        let mut tasks = Vec::new();
-        for part in &cut.parts {
-            let suspensions = &self.banks[usize::from(part.bank.0)].suspensions;
-            for page in (0..part.pages).map(|page| suspensions.page(cut.id, page).unwrap()) {
-                match page {
-                    Page::Tasks(all) => tasks.extend(all),
-                    Page::Scopes(all) => tasks.extend(all.into_iter().map(|it| it.continuation)),
-                    _ => {}
-                }
-            }
-        }
-        Some(sorted(tasks.iter().map(|task| text(&task.payload))))
     }
 
     /// Has each bank go on from its portable state, and then from a snapshot.

@@ -4,6 +4,7 @@
 
 mod at_random;
 pub mod cast;
+mod cuts;
 
 use allback_catalog::Change;
 use allback_protocol::commit::{Commit, Flush, Refusal, Reply, Request};
@@ -582,24 +583,6 @@ fn no_member_waits_for_ever_for_news_that_was_lost_with_its_bank() {
         let Some(Verdict::Failed { reason }) = story.verdict() else { panic!("it has not failed") };
         assert!(reason.contains("written off"), "{reason}");
         story.expect_nothing_left();
-    }
-}
-
-#[test]
-fn a_cut_waits_for_an_open_escrow_and_has_the_members_of_a_firm_one_but_not_of_a_void_one() {
-    for is_void in [false, true] {
-        let children = scope("inner", [at(2, "held"), at(1, "queued").anywhere()]);
-        let mut story = Story::new();
-        story.run("first", Run::spawning([at(1, "putter")]));
-        story.want(1, 0);
-        let table = story.put("putter", Run::spawning(children));
-        assert_eq!(story.cut(), None);
-        match is_void {
-            true => story.apply(1, [Command::Catalog(Change::GivenUp(table))]),
-            false => story.save(table),
-        }
-        let expected = if is_void { &["putter"][..] } else { &["held", "inner", "queued"] };
-        assert_eq!(story.cut().unwrap(), expected);
     }
 }
 
