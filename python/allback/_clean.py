@@ -29,11 +29,6 @@ class Clean(NamedTuple):
 _known: dict[object, Clean] = {}
 
 
-def digests(imports: _modules.Imports, files: str) -> dict[str, bytes]:
-    """Those of the variables, for a job that is not shipped."""
-    return of(imports, files).variables
-
-
 def of(
     imports: _modules.Imports,
     files: str,

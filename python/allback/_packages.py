@@ -23,6 +23,8 @@ COMMANDS = [
     os.path.realpath(sysconfig.get_path("scripts", it))
     for it in (sysconfig.get_default_scheme(), "posix_user")
 ]
+# The files of the packages that have tasks, as their digests have them.
+texts: dict[str, bytes] = {}
 
 
 @functools.lru_cache(1 << 16)
@@ -68,8 +70,9 @@ def digest(module: str) -> str:
     """That of the package with this module. One with tasks is often installed anew under one version."""
     top = sys.modules[module.partition(".")[0]]
     files = [it for place in getattr(top, "__path__", ()) for it in Path(place).rglob("*.py")]
-    texts = (it.read_bytes() for it in sorted(files) or [Path(top.__file__ or "")] if it.is_file())
-    return hashlib.sha256(b"\0".join(texts)).hexdigest()[:16]
+    files = [it for it in sorted(files) or [Path(top.__file__ or "")] if it.is_file()]
+    texts.update(own := {os.path.abspath(it): it.read_bytes() for it in files})
+    return hashlib.sha256(b"\0".join(own.values())).hexdigest()[:16]
 
 
 def _distributions(places: Iterable[str | Path]) -> dict[str, tuple[str, Path]]:

@@ -118,10 +118,6 @@ def run(
         _hindrances.raised.clear()
         # Without this frame. In a variable, the traceback would make a cycle that keeps tables.
         error.with_traceback(error.__traceback__ and error.__traceback__.tb_next)
-        if not _modules.is_shipped and _unshipped.has_older_code():
-            native.stay()
-            _context._kept.clear()
-            _poison.note[0] = 0
         text = "".join(traceback.format_exception(error))
         text = shorten(text.rstrip().encode(errors="backslashreplace"))
         # The worker can show JSON by itself.

@@ -11,7 +11,6 @@ import fcntl
 import functools
 import hashlib
 import importlib.util
-import io
 import json
 import os
 import pickle
@@ -19,12 +18,12 @@ import sys
 import time
 from collections.abc import Collection, Iterable
 from contextlib import suppress
+from dataclasses import replace
 from importlib.machinery import PathFinder
 from pathlib import Path
 from typing import Any
 
 from . import _clean, _code, _modules, _packages, _reading
-from ._parts import is_code
 from ._task import TASKS, Task, modules_with_tasks
 from ._variables import Variables
 from .errors import AllbackError
@@ -33,14 +32,17 @@ from .errors import AllbackError
 # ends in a full stop.
 FIRST, LATER, EARLIER = b"!", b"+", b"?"
 STARTS = frozenset(["subprocess.Popen", "os.system", "os.posix_spawn", "os.spawn"])
-# Names the descriptor of a file that lasts as long as a worker does, whichever processes it starts anew.
-TEXTS = "ALLBACK_PYTHON_TEXTS"
+# A file that lasts as long as a worker does, whichever processes it starts anew.
+TEXTS = f"/proc/self/fd/{os.environ.get('ALLBACK_PYTHON_TEXTS')}"
 RESTART = "Restart the workers, or leave out `ship=False`"
+Digests = dict[str, list[str]]
 
 # In a worker: the digest of each module's variables as its import left them, and when its first process began.
-_imported: dict[str, str] = {}
+_imported: Digests = {}
 # The same for those that tasks have imported, after each import, since one may add to an earlier module.
-_imported_late: dict[str, set[str]] = {}
+_imported_late: Digests = {}
+# Each object of those variables with its first digest, by its address.
+_as_imported: dict[int, tuple[object, bytes]] = {}
 _began_ns = _checked_ns = time.time_ns()
 # When each file had last changed, by the clock of its file system, which may be ahead.
 _stamps: dict[str, int] = {}
@@ -77,30 +79,26 @@ def closure(modules: Iterable[str]) -> dict[str, bytes]:
 
 def prove(task: Task[...], named: list[object]) -> bytes:
     """In a client: the proof for a first task. It raises if a worker cannot have the client's variables."""
-    imports = _modules.Imports.here(modules_with_tasks())
-    texts = closure(imports.files)
-    clean = _clean.digests(imports, _short(texts))
-    variables = Variables(imports)
+    variables, *_ = views = _views(modules_with_tasks())
+    imports = variables.imports
+    installed = dict.fromkeys(imports.files.keys() - views[-1].imports.files, b"")
+    texts = closure(imports.files) | ({} if task.version else installed)
+    clean = _clean.of(imports, _short(sorted(texts.items()))).variables
     for key in (key for it in [task, *named] for key in variables.keys_of(it)):
         if key in variables.all and key not in clean:
             raise AllbackError(f"no import makes `{key}`, so leave out `ship=False`")
     # A task fails by itself if it lacks a variable of a script's main block.
-    keys = [
-        key
-        for key, it in variables.all.items()
-        if it.module not in imports.typed_in
-        and (key in clean or it.module != "builtins")
-        and (
-            key in clean
-            or it.module != imports.script
-            or "." in it.path
-            or it.path in vars(builtins)
-        )
-    ]
+    keys = {key: it for key, it in variables.all.items() if it.module not in imports.typed_in}
+    for key, it in [*keys.items()]:
+        is_of_main = it.module == imports.script and "." not in it.path
+        stays = it.module == "builtins" or (is_of_main and it.path not in vars(builtins))
+        if stays and key not in clean:
+            del keys[key]
     variables.digest([*clean, *keys])
     used = [task, *(TASKS.get(it.name, it) if type(it) is Task else it for it in named)]
     modules = (it._module if type(it) is Task else getattr(it, "__module__", "") for it in used)
-    needed = closure((imports.script if it == "__main__" else it) or "builtins" for it in modules)
+    names = ((imports.script if it == "__main__" else it) or "builtins" for it in modules)
+    needed = closure(names) | installed
     for key in [*clean, *keys]:
         if key not in variables.all:
             if key.startswith(tuple(f"{it}." for it in needed)):
@@ -112,30 +110,28 @@ def prove(task: Task[...], named: list[object]) -> bytes:
                     f"`{key}` {problem} what an import makes, and with ship=False it does not "
                     f"travel. {variables.cure(key)}"
                 )
-    return _proof(task, imports.script, texts, _by_module(variables, keys)) + FIRST
+    return _proof(task, imports.script, texts, _by_module(views, {*keys}, {})) + FIRST
 
 
 def load(modules: list[str]) -> None:
     """In a worker: imports its tasks."""
-    global _began_ns, _is_successor
+    global _is_successor, _may_read_anew
     sys.path.append(os.getcwd())
-    with _kept_texts() as file:
-        if _is_successor := bool(file.peek()):
-            texts, _began_ns = pickle.load(file)
-            _modules.texts.update(texts)
+    _modules.texts.update(_keep_texts(-1))
+    _is_successor = _began_ns != _checked_ns
+    sys.addaudithook(_audit)
     _modules.load(modules, _modules.Finder())
+    # A loader other than ours may have read an edit.
+    has_read_anew = _may_read_anew and _is_successor and any(map(_is_edited, _modules.texts))
     if modules and not TASKS:
         sys.exit(f"error: {', '.join(modules)} defines no task")
     for task in TASKS.values():
         task._type = task._type_now()
-    with _kept_texts() as file:
-        if not file.peek():
-            pickle.dump((_modules.texts, _began_ns), file)
-    variables = Variables(_modules.Imports.here(()))
-    _imported.update(_by_module(variables, [*variables.all]))
+    _keep_texts(len(_modules.texts))
+    _imported.update(_by_module(_views(), None, _as_imported))
     _modules.after_import(lambda name: name not in sys.modules, _note_late_import)
+    _may_read_anew = has_read_anew
     _touched()
-    sys.addaudithook(_audit)
 
 
 def check(name: str, arguments: bytes) -> tuple[bytes, str | None]:
@@ -147,7 +143,7 @@ def check(name: str, arguments: bytes) -> tuple[bytes, str | None]:
     if (is_json or arguments.endswith(FIRST)) and not TASKS[name].version:
         # A file that no statement of its modules imports is not in its version, but may act on it.
         _refuse_edits(_outside(TASKS[name]._module, len(_modules.texts)))
-        _refuse_rebuilt_libraries()
+        _refuse_rebuilt_libraries.__wrapped__(0)
     if is_json:
         return _own_proof(name, len(_modules.texts)), None
     if arguments.endswith(b"."):
@@ -161,49 +157,37 @@ def check_after(name: str, proof: bytes) -> None:
     """Only now is it known what the task has imported, and whether it may have read a file anew."""
     _compare(proof, len(_modules.texts))
     if _is_successor and not TASKS[name].version:
-        _check_libraries(len(sys.modules))
+        _refuse_rebuilt_libraries(len(sys.modules))
     if _may_read_anew and not TASKS[name].version:
         _refuse_edits([*_modules.texts], _touched())
-
-
-def has_older_code() -> bool:
-    """In a worker: whether a new process would not load what this one has."""
-    try:
-        _refuse_edits([*_modules.texts])
-        _refuse_rebuilt_libraries()
-    except (AllbackError, OSError):
-        return True
-    return False
 
 
 def _note_late_import(name: str) -> None:
     """Digests the modules that tasks have imported, before a task can change them."""
     file = getattr(sys.modules.get(name), "__file__", None)
-    if not isinstance(file, str) or _packages.is_installed(file):
-        return
-    variables = Variables(_modules.Imports.here(()))
-    data = [it for it in variables.all.values() if it.kind == "name" and not is_code(it.value)]
-    # Earlier tasks may have changed what such a module has taken from an older one.
-    older = {id(it.value) for it in data if it.module in _imported and type(it.value) is not Task}
-    sharing = {it.module for it in data if id(it.value) in older}
-    keys = [key for key, it in variables.all.items() if it.module not in _imported]
-    for module, digest in _by_module(variables, keys).items():
-        if module not in _imported and module not in sharing:
-            _imported_late.setdefault(module, set()).add(digest)
-    _compare.cache_clear()
+    if isinstance(file, str) and (file in _packages.texts or not _packages.is_installed(file)):
+        for module, digests in _by_module(_views(), None, _as_imported).items():
+            _imported_late[module] = [*{*digests, *_imported_late.get(module, ())}]
+        _compare.cache_clear()
 
 
-@functools.cache
-def _check_libraries(modules: int) -> None:
-    """The outcome stands until this process has imported more `modules`."""
-    _refuse_rebuilt_libraries()
-
-
-def _kept_texts() -> io.BufferedRandom:
-    """A worker's files as it first had them. After a restart into an edit, it would not match its jobs."""
-    file = open(f"/proc/self/fd/{os.environ[TEXTS]}", "r+b")  # noqa: SIM115
-    fcntl.flock(file, fcntl.LOCK_EX)
-    return file
+@functools.lru_cache(1)
+def _keep_texts(files: int) -> dict[str, bytes]:
+    """Adds to a worker's files as it first had them. After a restart into an edit, it would not match its jobs."""
+    global _began_ns
+    kept, end = dict[str, bytes](), 0
+    with open(TEXTS, "r+b") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        # A process may have been killed as it wrote the last.
+        with suppress(EOFError, pickle.UnpicklingError):
+            while True:
+                texts, _began_ns = pickle.load(file)
+                kept, end = texts | kept, file.tell()
+        new = {name: it for name, it in _modules.texts.copy().items() if name not in kept}
+        if new or (TASKS and not end):
+            file.truncate(file.seek(end))
+            pickle.dump((new, _began_ns), file)
+    return kept
 
 
 def _audit(event: str, args: tuple[Any, ...]) -> None:
@@ -211,15 +195,25 @@ def _audit(event: str, args: tuple[Any, ...]) -> None:
     if event in STARTS:
         _may_read_anew = True
     elif event in ("import", "compile") and isinstance(args[1], str):
-        _may_read_anew |= args[1] in _modules.texts
-    elif event == "open" and isinstance(args[0], str) and args[0].endswith(".py"):
+        _may_read_anew |= args[1] in _modules.texts and not _modules.is_loading
+    elif event == "open" and isinstance(args[0], str) and args[0].endswith((".py", ".zip")):
         _may_read_anew |= os.path.abspath(args[0]) in _modules.texts
+    # Each loader but ours begins by looking for cached bytecode.
+    elif event == "open" and isinstance(args[0], str) and args[0].endswith(".pyc"):
+        with suppress(OSError, ValueError):
+            file = os.path.abspath(importlib.util.source_from_cache(args[0]))
+            if file in _packages.texts and Path(file).read_bytes() != _packages.texts[file]:
+                _modules.texts[file] = _packages.texts[file]
+            if file in _modules.texts or not _packages.is_installed(file):
+                _modules.text_of(file)
+                _may_read_anew = True
 
 
-def _proof(task: Task[...], script: str, texts: dict[str, bytes], digests: dict[str, str]) -> bytes:
+def _proof(task: Task[...], script: str, texts: dict[str, bytes], digests: Digests) -> bytes:
     """The user answers for the code of a task that has a `version`."""
     free = closure(it._module for it in TASKS.values() if it.version) if task.version else {}
-    modules = {it: [_short(texts[it]), digests.get(it)] for it in sorted(texts) if it not in free}
+    names = sorted(texts.keys() - free)
+    modules = {it: [_short(texts[it]), digests.get(it, [None])[0]] for it in names}
     text = json.dumps([script, modules], separators=(",", ":")).encode()
     return text + len(text).to_bytes(4)
 
@@ -236,13 +230,15 @@ def _compare(proof: bytes, files: int) -> str | None:
     """The outcome stands until this worker has read more `files`."""
     script, modules = json.loads(proof[:-5])
     texts = closure(it for it in modules if it in sys.modules)
+    _keep_texts(files)
     for name, (text, digest) in modules.items():
         if name in texts and _short(texts[name]) != text:
             raise AllbackError(f"this worker has other code for the module {name}. {RESTART}")
-        if digest and digest not in _imported_late.get(name, [_imported.get(name, digest)]):
+        if digest and digest not in _imported_late.get(name, _imported.get(name, [digest])):
             raise AllbackError(
                 f"the variables of the module {name} differ between the client and this worker, as "
-                f"by a command line, the environment, PYTHONHASHSEED or another import. {RESTART}"
+                f"by a command line, the environment, PYTHONHASHSEED, another import or, if a "
+                f"task imports it, an earlier task. {RESTART}"
             )
     return script or None
 
@@ -262,14 +258,20 @@ def _touched() -> set[str]:
 
 def _refuse_edits(files: list[str], touched: Collection[str] = ()) -> None:
     """An edit of one that was `touched` counts even if it has been undone."""
-    for file in files:
-        # By its path in bytes, which `_audit` passes over.
-        with suppress(OSError), open(os.fsencode(file), "rb") as now:
-            if file in touched or now.read() != _modules.texts[file]:
-                raise AllbackError(f"{file} has changed since this worker read it. {RESTART}")
+    for file in (it for it in files if it in touched or _is_edited(it)):
+        raise AllbackError(f"{file} has changed since this worker read it. {RESTART}")
 
 
-def _refuse_rebuilt_libraries() -> None:
+def _is_edited(file: str) -> bool:
+    # By its path in bytes, which `_audit` passes over.
+    with suppress(OSError), open(os.fsencode(file), "rb") as now:
+        return now.read() != _modules.texts[file]
+    return False
+
+
+@functools.cache
+def _refuse_rebuilt_libraries(modules: int) -> None:
+    """The outcome stands until this process has imported more `modules`."""
     for library in map(Path, _packages.own_libraries()):
         # A link to it may have been pointed elsewhere.
         for path in library.parent.glob(f"{library.name.partition('.so')[0]}.so*"):
@@ -283,16 +285,34 @@ def _outside(module: str, files: int) -> list[str]:
     return [file for file, text in _modules.texts.items() if not text or id(text) not in inside]
 
 
-def _by_module(variables: Variables, keys: list[str]) -> dict[str, str]:
-    """Each is digested by itself, since a client and a worker need not have the same modules."""
+def _views(with_tasks: Collection[str] = ()) -> list[Variables]:
+    """The user's variables, and before them the same with those of any installed package that has tasks."""
+    imports = _modules.Imports.here(with_tasks)
+    for module in modules_with_tasks() & sys.modules.keys() - imports.files.keys():
+        if _packages.is_installed(getattr(sys.modules[module], "__file__", None) or "/"):
+            _packages.digest(module)
+    specs: list[Any] = [_modules.variables(it).get("__spec__") for it in _modules.loaded().values()]
+    files = {it.name: it.origin for it in specs if getattr(it, "origin", "") in _packages.texts}
+    wider = [replace(imports, files=imports.files | files)] if files else []
+    return [*map(Variables, [*wider, imports])]
+
+
+def _by_module(views: list[Variables], keys: set[str] | None, first: dict[int, Any]) -> Digests:
+    """Each is digested by itself, since a client and a worker need not have the same modules. The
+    second digest takes objects as they were at `first`: tasks may have changed what it has from an older module.
+    """
     digests = {}
-    for module in variables.modules.keys() & variables.imports.files:
-        own = [it for it in map(variables.all.__getitem__, keys) if it.module == module]
-        # A package has a variable for each of its modules that happens to be imported.
-        own = [it for it in own if sys.modules.get(it.key, own) is not it.value]
-        variables.start_over()
-        variables.digest(it.key for it in own)
-        digests[module] = _short(sorted(variables.digests.items()))
+    for variables in views:
+        for module in (variables.modules.keys() & variables.imports.files) - _imported.keys():
+            own = [it for it in variables.all.values() if it.module == module]
+            own = [it for it in own if keys is None or it.key in keys]
+            # A package has a variable for each of its modules that happens to be imported.
+            own = [it for it in own if sys.modules.get(it.key, own) is not it.value]
+            variables.start_over()
+            variables.digest(it.key for it in own)
+            now = variables.digests
+            old = {it.key: first.setdefault(id(it.value), (it.value, now[it.key]))[1] for it in own}
+            digests[module] = [_short(sorted(it.items())) for it in (now, now | old)]
     return digests
 
 

@@ -83,10 +83,6 @@ impl Context {
         self.tell(py, Method::Excuse)
     }
 
-    fn stay(&self, py: Python) -> PyResult<()> {
-        self.tell(py, Method::Stay)
-    }
-
     /// `cx.kept` also works after its task, and in a forked child.
     fn note_keeping(&self, py: Python) {
         _ = self.tell(py, Method::Keeping);

@@ -1,7 +1,7 @@
 //! Results. Plain data travels as itself, so that the command line and other languages can read it.
 //! Anything else is pickled.
 
-use allback::MAX_PAYLOAD_BYTES;
+use allback::{MAX_PAYLOAD_BYTES, is_mention};
 use allback_prover::python::wire::{Body, Output};
 use ciborium::Value;
 use pyo3::IntoPyObjectExt;
@@ -9,6 +9,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
 use rustc_hash::FxHashSet;
 
+use crate::error::AllbackError;
 use crate::table::{self, TableRef};
 
 /// The value of a bound: an `int` or a `float`.
@@ -46,9 +47,8 @@ impl<'py> IntoPyObject<'py> for Score {
 
 /// No language could read deeper data, which may be cyclic too.
 const PLAIN_DEPTH: u32 = allback::limits::MAX_RESULT_LEVELS as u32;
-/// A dict with just these keys could be mistaken for a result that is pickled or keeps tables, or for a reference.
-const RESERVED: [&[&str]; 3] =
-    [&["$pickle", "tables"], &["value", "tables"], &["table_index", "len", "nesting"]];
+/// A dict with just these keys could be mistaken for a result that is pickled or keeps tables.
+const RESERVED: [[&str; 2]; 2] = [["$pickle", "tables"], ["value", "tables"]];
 /// CBOR's tags for integers beyond 64 bits.
 const BIG_POSITIVE: u64 = 2;
 const BIG_NEGATIVE: u64 = 3;
@@ -69,11 +69,12 @@ pub(crate) fn encode(value: &Bound<PyAny>) -> PyResult<(Body, Vec<TableRef>, usi
 pub(crate) fn decode(py: Python, body: Body, tables: Vec<TableRef>) -> PyResult<Bound<PyAny>> {
     match body {
         Body::Pickle(it) => py.import("allback._results")?.call_method1("loads", (it, tables)),
-        Body::Plain(value) if tables.is_empty() => object(py, value),
+        Body::Plain(value) if tables.is_empty() => object(py, value, &[]),
+        Body::Mentioning(value) => object(py, value, &tables),
         // It is a prover's.
         Body::Plain(value) => {
             let dict = PyDict::new(py);
-            dict.set_item("value", object(py, value)?)?;
+            dict.set_item("value", object(py, value, &[])?)?;
             dict.set_item("tables", tables)?;
             Ok(dict.into_any())
         }
@@ -119,15 +120,17 @@ fn plain(
             Some((key?, plain(&value, depth, room, met)?))
         };
         let dict = value.cast_exact::<PyDict>().ok()?;
-        let has = |key| dict.contains(key).unwrap_or(false);
-        if RESERVED.iter().any(|keys| dict.len() == keys.len() && keys.iter().all(has)) {
+        let has = |key: &str| dict.contains(key).unwrap_or(false);
+        let is_reserved = |keys: [&str; 2]| dict.len() == keys.len() && keys.into_iter().all(has);
+        if RESERVED.into_iter().any(is_reserved) || is_mention(has) {
             return None;
         }
         Value::Map(dict.iter().map(entry).collect::<Option<_>>()?)
     })
 }
 
-fn object(py: Python, value: Value) -> PyResult<Bound<PyAny>> {
+/// A value that mentions these `tables`.
+fn object<'py>(py: Python<'py>, value: Value, tables: &[TableRef]) -> PyResult<Bound<'py, PyAny>> {
     match value {
         Value::Bool(truth) => truth.into_bound_py_any(py),
         Value::Integer(int) => i128::from(int).into_bound_py_any(py),
@@ -143,15 +146,19 @@ fn object(py: Python, value: Value) -> PyResult<Bound<PyAny>> {
         Value::Tag(BIG_NEGATIVE, _) if let Ok(int) = value.deserialized::<i128>() => {
             int.into_bound_py_any(py)
         }
-        Value::Tag(_, value) => object(py, *value),
+        Value::Tag(_, value) => object(py, *value, tables),
         Value::Array(items) => {
-            let items: PyResult<Vec<_>> = items.into_iter().map(|item| object(py, item)).collect();
+            let items: PyResult<Vec<_>> =
+                items.into_iter().map(|item| object(py, item, tables)).collect();
             items?.into_bound_py_any(py)
+        }
+        Value::Map(entries) if let Some(table) = mentioned(&entries, tables)? => {
+            table.clone().into_bound_py_any(py)
         }
         Value::Map(entries) => {
             let dict = PyDict::new(py);
             for (key, value) in entries {
-                dict.set_item(hashable(py, key)?, object(py, value)?)?;
+                dict.set_item(hashable(py, key, tables)?, object(py, value, tables)?)?;
             }
             Ok(dict.into_any())
         }
@@ -159,13 +166,32 @@ fn object(py: Python, value: Value) -> PyResult<Bound<PyAny>> {
     }
 }
 
+/// The table that a map stands for, if any.
+fn mentioned<'a>(map: &[(Value, Value)], tables: &'a [TableRef]) -> PyResult<Option<&'a TableRef>> {
+    let field = |key: &str| map.iter().find(|it| it.0.as_text() == Some(key)).map(|it| &it.1);
+    if tables.is_empty() || !is_mention(|key| field(key).is_some()) {
+        return Ok(None);
+    }
+    let index = field("table_index").and_then(|it| usize::try_from(it.as_integer()?).ok());
+    match index.and_then(|it| tables.get(it)) {
+        Some(table) if map.len() == 3 => Ok(Some(table)),
+        _ => Err(AllbackError::new_err(
+            "Python cannot read a Rust result whose `TableRef` shares an object with a `tag` or \
+             with flattened fields: give the reference a field of its own",
+        )),
+    }
+}
+
 /// A dict's key. A list in it becomes a tuple, and a dict a tuple of its pairs.
-fn hashable(py: Python, key: Value) -> PyResult<Bound<PyAny>> {
+fn hashable<'py>(py: Python<'py>, key: Value, tables: &[TableRef]) -> PyResult<Bound<'py, PyAny>> {
     let items = match key {
         Value::Array(items) => items,
-        Value::Map(entries) => entries.into_iter().map(|(a, b)| Value::Array(vec![a, b])).collect(),
-        other => return object(py, other),
+        Value::Map(entries) if mentioned(&entries, tables)?.is_none() => {
+            entries.into_iter().map(|(a, b)| Value::Array(vec![a, b])).collect()
+        }
+        other => return object(py, other, tables),
     };
-    let items: PyResult<Vec<_>> = items.into_iter().map(|item| hashable(py, item)).collect();
+    let items: PyResult<Vec<_>> =
+        items.into_iter().map(|item| hashable(py, item, tables)).collect();
     Ok(PyTuple::new(py, items?)?.into_any())
 }

@@ -60,6 +60,15 @@ def test_a_rust_task_is_spawned_by_name_and_reads_only_what_fits_it(cluster):
             cluster.run(ask, FANOUT, seed=1, tasks=5, keyed=False, depth=3)
 
 
+def test_a_rust_results_table_is_a_reference(cluster) -> None:
+    """Only a job that Rust has suspended brings such a result here."""
+    job = cluster.resume(Path(__file__).parents[2] / "crates/cli/tests/golden/suspended/format-2")
+    job.cancel()
+    job.wait(check=False)
+    tables = [it for it in job.results(check=False) if isinstance(it, allback.TableRef)]
+    assert [bytes(cluster.map(it)) for it in tables] == [b"outer"]
+
+
 def test_a_provers_task_is_spawned_by_name_and_only_in_its_version(cluster):
     table = cluster.put(b"12345")
     with worker(cluster, "--", "sh", "-c", PROVER):

@@ -7,11 +7,13 @@
 
 mod finite;
 mod lost;
+mod mentions;
 mod readable;
 mod sorted;
 mod unreadable;
 
 use std::cell::Cell;
+use std::collections::HashSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::thread;
 
@@ -24,9 +26,11 @@ use serde::de::{self, DeserializeOwned};
 
 use self::finite::{Doubts, Finite, noting_doubts, reading_readably};
 use self::lost::Loss;
+pub use self::mentions::{Mentioning, is_mention};
 use self::readable::Readable;
 use self::sorted::sorted;
 use self::unreadable::Unreadable;
+use crate::json_text::wide_integers;
 use crate::shape::{Fit, Layout, layout_of};
 use crate::survey::Survey;
 use crate::table::{OpenPassage, for_comparison, with_tables};
@@ -42,6 +46,8 @@ const BIG_NEGATIVE: u64 = 3;
 const READABLE: u8 = 0xfc;
 /// The same for a result that has a 128-bit integer, which CBOR writes like any other if it is small.
 const READABLE_AND_WIDE: u8 = 0xfd;
+const BARE_MENTION: &str =
+    "a table reference that was read as plain data: read it as a `TableRef` to pass it on";
 const BUFFERED: &str = "Under `tag`, `flatten` or `untagged`, serde reads no 128-bit integer, and no compact form that \
     an earlier release has stored, such as that of an `IpAddr`: read such a result as a plain struct, or as JSON";
 
@@ -88,7 +94,15 @@ fn append_json(json: &[u8], tables: &[TableRef], payload: &mut Vec<u8>) -> Resul
         serde_json::to_writer(&mut *payload, table).map_err(encoding)?;
         payload.extend(piece);
     }
-    serde_json::from_slice::<de::IgnoredAny>(&payload[start..]).map(drop).map_err(encoding)
+    let whole = &payload[start..];
+    if tables.is_empty() {
+        return serde_json::from_slice::<de::IgnoredAny>(whole).map(drop).map_err(encoding);
+    }
+    // The index of any other mention would name one of this task's own tables.
+    match mentions::count(&serde_json::from_slice(whole).map_err(encoding)?) > tables.len() {
+        true => Err(encoding(format!("the task has {BARE_MENTION}"))),
+        false => Ok(()),
+    }
 }
 
 #[inline(always)]
@@ -184,9 +198,7 @@ pub(crate) fn encode_result(result: &impl Serialize) -> Result<Emitted, Error> {
         it if it.has_some_null => Err(encoding(
             "in a result, `Some(None)` or `Some(())` would be read as `None`: use an enum or a `bool`",
         )),
-        it if it.has_bare_mention => Err(encoding(
-            "the result has a table reference that was read as plain data: read it as a `TableRef` to pass it on",
-        )),
+        it if it.has_bare_mention => Err(encoding(format!("the result has {BARE_MENTION}"))),
         _ => Ok(Emitted { tables, payload, bound: None }),
     }
 }
@@ -231,8 +243,24 @@ pub(crate) fn decode_json<T: Serialize + DeserializeOwned>(
     let json = take_origins(json, tables);
     let (task, doubts) = noting_doubts(|| with_tables(tables, || serde_json::from_slice(json)));
     let Finite(task) = task?;
+    if let Some(integer) = rounded_integer(json, &doubts.large_floats) {
+        return Err(de::Error::custom(format!(
+            "{integer} does not fit in 64 bits, and would be rounded: make it a string or a float, \
+            or read it as a `u128` in a plain struct"
+        )));
+    }
     Named::Json.check(&task, doubts, json, tables).map_err(de::Error::custom)?;
     Ok(task)
+}
+
+/// An integer in `json` that serde has turned into one of these `floats`.
+fn rounded_integer<'a>(json: &'a [u8], floats: &[f64]) -> Option<&'a str> {
+    if floats.is_empty() {
+        return None;
+    }
+    let floats = HashSet::<_>::from_iter(floats.iter().map(|it| it.to_bits()));
+    let is_read = |it: f64| floats.contains(&it.to_bits());
+    wide_integers(json).find(|word| serde_json::from_str(word).is_ok_and(is_read))
 }
 
 /// An encoding that names its fields. Serde skips those that a type lacks, and so takes an optional field that was
@@ -313,7 +341,11 @@ pub(crate) fn result_to_json(
     tables: &[TableId],
 ) -> Result<serde_json::Value, Error> {
     let (payload, _) = origins::split(payload, tables.iter().copied());
-    let mut value = decode_result(payload, Handles::new())?;
+    spelled_out(decode_result(payload, Handles::new())?)
+}
+
+/// A part of a result, as JSON.
+pub fn spelled_out(mut value: Value) -> Result<serde_json::Value, Error> {
     spell_out(&mut value);
     serde_json::to_value(value).map_err(encoding)
 }
@@ -344,7 +376,7 @@ fn spell_out(value: &mut Value) {
 fn spell_out_keys(entries: &mut [(Value, Value)]) {
     let json = |key: &Value| serde_json::to_string(key).expect("it has been spelled out");
     let others = entries.iter().filter(|(key, _)| !key.is_text()).map(|(key, _)| json(key));
-    let others: std::collections::HashSet<_> = others.collect();
+    let others: HashSet<_> = others.collect();
     let clashes = entries.iter().filter_map(|(key, _)| key.as_text()).any(|it| others.contains(it));
     for (key, _) in entries.iter_mut().filter(|(key, _)| clashes || !key.is_text()) {
         *key = Value::Text(json(key));

@@ -10,7 +10,7 @@ use std::hash::BuildHasher;
 use rustc_hash::FxBuildHasher;
 use serde::ser::{self, Serialize, SerializeMap, SerializeSeq, Serializer};
 
-use crate::table::{MENTION_FIELDS, by_id};
+use crate::table::{BY_ID, MENTION_FIELDS, by_id};
 
 /// It looks no deeper, so that it needs little stack whatever the value.
 const MAX_DEPTH: u32 = 2048;
@@ -127,7 +127,14 @@ impl Surveyor {
     #[inline]
     fn parts(self, name: &str, levels: u32) -> Result<Parts, Error> {
         let (whole, key) = (Survey::leaf(name, 0), Survey::default());
-        Ok(Parts { surveyor: self, whole, sum: whole.content, levels, key, keys: 0 })
+        Ok(Parts {
+            surveyor: self,
+            whole,
+            sum: whole.content,
+            levels,
+            key,
+            has_fields: Default::default(),
+        })
     }
 
     #[inline]
@@ -146,8 +153,8 @@ struct Parts {
     levels: u32,
     /// In a map, the one whose value comes next.
     key: Survey,
-    /// The sum of the hashes of its keys or its fields' names.
-    keys: u64,
+    /// Which of a mention's fields it has.
+    has_fields: [bool; MENTION_FIELDS.len()],
 }
 
 impl Parts {
@@ -155,6 +162,13 @@ impl Parts {
     fn add(&mut self, part: Survey) -> Result<(), Error> {
         (self.whole, self.sum) = (self.whole.and(part), self.sum.wrapping_add(part.content));
         Ok(())
+    }
+
+    #[inline]
+    fn note_key(&mut self, content: u64) {
+        for (has, field) in self.has_fields.iter_mut().zip(MENTION_FIELDS) {
+            *has |= content == text(field);
+        }
     }
 
     #[inline]
@@ -168,9 +182,7 @@ impl Parts {
 
     #[inline]
     fn finish(&self, content: u64) -> Result<Survey, Error> {
-        let [index, len, nesting] = MENTION_FIELDS;
-        let mention = text(index).wrapping_add(text(len)).wrapping_add(text(nesting));
-        let has_bare_mention = self.whole.has_bare_mention || self.keys == mention;
+        let has_bare_mention = self.whole.has_bare_mention || !self.has_fields.contains(&false);
         Ok(Survey {
             content,
             has_bare_mention,
@@ -299,8 +311,9 @@ impl Serializer for Surveyor {
         self.parts(MAP, 1)
     }
 
+    /// A reference counts as a tuple of its id, since banks keep digests of flushes that were made so.
     fn serialize_struct(self, name: Name, _: usize) -> Result<Parts, Error> {
-        self.parts(name, 1)
+        self.parts(if name == BY_ID { TUPLE } else { name }, 1)
     }
 
     fn serialize_struct_variant(self, _: Name, _: u32, it: Name, _: usize) -> Result<Parts, Error> {
@@ -346,7 +359,7 @@ impl SerializeMap for Parts {
 
     fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<(), Error> {
         self.key = self.surveyor.part(key)?;
-        self.keys = self.keys.wrapping_add(self.key.content);
+        self.note_key(self.key.content);
         Ok(())
     }
 
@@ -369,8 +382,8 @@ macro_rules! fields {
             fn $method<T: Serialize + ?Sized>(&mut self, $($name: Name,)? value: &T) -> Result<(), Error> {
                 let part = self.surveyor.part(value)?;
                 $(
-                    self.keys = self.keys.wrapping_add(text($name));
-                    let part = Survey::leaf($name, 0).and(part);
+                    self.note_key(text($name));
+                    let part = if $name == BY_ID { part } else { Survey::leaf($name, 0).and(part) };
                 )?
                 self.add(part)
             }

@@ -8,6 +8,7 @@ use allback_protocol::TableId;
 use allback_protocol::nesting::Extent;
 use allback_worker::{Handle, Handles, LEAST_EARLY_BYTES};
 use rustc_hash::FxHashMap;
+use serde::ser::SerializeStruct;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
 /// A reference to a table: immutable bytes, saved in the cluster.
@@ -82,18 +83,20 @@ struct Mention {
 /// The fields of a [`Mention`]. In any other payload than its own, its index would name another table.
 pub(crate) const MENTION_FIELDS: [&str; 3] = ["table_index", "len", "nesting"];
 
+/// Names the struct that [`by_id`] has a reference write, and its one field. Serde's `tag` and `flatten` take no tuple.
+pub(crate) const BY_ID: &str = "\0table";
+
 /// The extent of each table that a result mentions, by its index.
 pub(crate) fn extents_in(result: &serde_json::Value) -> BTreeMap<usize, Extent> {
     let (mut extents, mut unread) = (BTreeMap::new(), vec![result]);
     while let Some(value) = unread.pop() {
         unread.extend(value.as_array().into_iter().flatten());
         let Some(fields) = value.as_object() else { continue };
-        match (fields.len() == MENTION_FIELDS.len()).then(|| Mention::deserialize(value)) {
-            Some(Ok(Mention { table_index, len, nesting })) => {
-                extents.insert(table_index, Extent { len, nesting, origin: None });
-            }
-            _ => unread.extend(fields.values()),
+        let mention = fields.contains_key(MENTION_FIELDS[0]).then(|| Mention::deserialize(value));
+        if let Some(Ok(Mention { table_index, len, nesting })) = mention {
+            extents.insert(table_index, Extent { len, nesting, origin: None });
         }
+        unread.extend(fields.values());
     }
     extents
 }
@@ -203,10 +206,12 @@ impl Serialize for TableRef {
         match PASSAGE.get() {
             Passage::Closed => return Err(ser::Error::custom(UNCOUNTED)),
             Passage::ById => {
-                return match ALIASES.with_borrow(|it| it.get(&self.account()).copied()) {
-                    Some(alias) => (alias,).serialize(serializer),
-                    None => (self.id(),).serialize(serializer),
-                };
+                let mut fields = serializer.serialize_struct(BY_ID, 1)?;
+                match ALIASES.with_borrow(|it| it.get(&self.account()).copied()) {
+                    Some(alias) => fields.serialize_field(BY_ID, &alias)?,
+                    None => fields.serialize_field(BY_ID, &self.id())?,
+                }
+                return fields.end();
             }
             Passage::Open | Passage::Used => PASSAGE.set(Passage::Used),
         }

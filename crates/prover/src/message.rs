@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::str::FromStr;
 use std::time::Duration;
 
+use allback::json_text::{is_integer, levels, wide_integers};
 use allback::limits::{Limit, MAX_NAME_BYTES, MAX_RESULT_LEVELS};
 use allback::{Place, Role, Score};
 
@@ -363,46 +364,10 @@ fn json(text: &[u8]) -> Result<ciborium::Value, Problem> {
         serde::Deserialize::deserialize(&mut reader).and_then(|value| reader.end().map(|()| value));
     let value = value.map_err(|error| format!("a result must be JSON: {error}"))?;
     // Serde has rounded any that is too large to a float.
-    let fits = |word: &str| word.parse::<u64>().is_ok() || word.parse::<i64>().is_ok();
-    let mut integers = bare_words(text).filter(|word| is_integer(word));
-    match integers.find(|word| !str::from_utf8(word).is_ok_and(fits)) {
+    match wide_integers(text).next() {
         Some(_) => Err("an integer in a result must fit in 64 bits: make it a string".into()),
         None => Ok(value),
     }
-}
-
-/// The numbers and keywords in sound JSON.
-fn bare_words(json: &[u8]) -> impl Iterator<Item = &[u8]> {
-    let mut is_quoted = quoting();
-    json.split(move |&byte| {
-        is_quoted(byte) || !(byte.is_ascii_alphanumeric() || b"+-.".contains(&byte))
-    })
-}
-
-/// How many arrays and objects it has one in the other.
-fn levels(json: &[u8]) -> usize {
-    let (mut is_quoted, mut level) = (quoting(), 0_usize);
-    let level_after = |byte: &u8| {
-        level =
-            (level + usize::from(b"[{".contains(byte))).saturating_sub(b"]}".contains(byte).into());
-        level
-    };
-    json.iter().filter(|&&byte| !is_quoted(byte)).map(level_after).max().unwrap_or(0)
-}
-
-/// Is given each byte of some JSON in turn, and says whether that is in a string.
-fn quoting() -> impl FnMut(u8) -> bool {
-    let (mut is_quoted, mut is_escaped) = (false, false);
-    move |byte| {
-        is_quoted ^= byte == b'"' && !is_escaped;
-        is_escaped = byte == b'\\' && !is_escaped;
-        is_quoted
-    }
-}
-
-fn is_integer(word: &[u8]) -> bool {
-    let ([b'+' | b'-', digits @ ..] | digits) = word;
-    !digits.is_empty() && digits.iter().all(u8::is_ascii_digit)
 }
 
 #[cfg(test)]

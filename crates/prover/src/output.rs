@@ -1,6 +1,6 @@
 //! A result of a task in another language, as the job stores it.
 
-use allback::TableRef;
+use allback::{Mentioning, TableRef};
 use ciborium::Value;
 use serde::ser::SerializeStruct;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -16,6 +16,8 @@ pub enum Body {
     Plain(#[serde(with = "as_cbor")] Value),
     /// Reading it runs code, so its maker must say that it is one: plain data may be anybody's.
     Pickle(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// A Rust result that has references. Each `table_index` in it is a place among its tables. It is only ever read.
+    Mentioning(#[serde(with = "as_cbor")] Value),
 }
 
 impl Serialize for Output {
@@ -27,6 +29,7 @@ impl Serialize for Output {
         let mut fields = to.serialize_struct("Output", 2)?;
         match body {
             Body::Plain(value) => fields.serialize_field("value", value)?,
+            Body::Mentioning(_) => return Err(serde::ser::Error::custom("it is only to be read")),
             Body::Pickle(it) => fields.serialize_field("$pickle", serde_bytes::Bytes::new(it))?,
         }
         fields.serialize_field("tables", tables)?;
@@ -37,24 +40,28 @@ impl Serialize for Output {
 /// By hand, since a derived one cannot read an integer beyond 64 bits.
 impl<'de> Deserialize<'de> for Output {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Output, D::Error> {
-        let mut value = Value::deserialize(from)?;
-        let Some([a, b]) = value.as_map_mut().map(Vec::as_mut_slice) else {
-            return Ok(Output(Body::Plain(value), Vec::new()));
+        let Mentioning(mut value, tables) = Mentioning::deserialize(from)?;
+        let body = match unwrap(&mut value, tables.len()) {
+            Some(body) => body,
+            None if tables.is_empty() => Body::Plain(value),
+            None => Body::Mentioning(value),
         };
-        let (other, tables) = if a.0.as_text() == Some("tables") { (b, a) } else { (a, b) };
-        let tables =
-            (tables.0.as_text() == Some("tables")).then(|| tables.1.deserialized::<Vec<_>>());
-        Ok(match (other.0.as_text(), &mut other.1, tables) {
-            // JSON has no bytes, so none is ever taken for a pickle.
-            (Some("$pickle"), Value::Bytes(pickle), Some(Ok(tables))) => {
-                Output(Body::Pickle(std::mem::take(pickle)), tables)
-            }
-            // With none, it is a plain object that happens to have those two keys.
-            (Some("value"), inner, Some(Ok(tables))) if !tables.is_empty() => {
-                Output(Body::Plain(std::mem::replace(inner, Value::Null)), tables)
-            }
-            _ => Output(Body::Plain(value), Vec::new()),
-        })
+        Ok(Output(body, tables))
+    }
+}
+
+/// Takes the body out of what an [`Output`] with so many `tables` writes.
+fn unwrap(value: &mut Value, tables: usize) -> Option<Body> {
+    let [a, b] = value.as_map_mut()?.as_mut_slice() else { return None };
+    let (other, list) = if a.0.as_text() == Some("tables") { (b, a) } else { (a, b) };
+    let listed = (list.0.as_text() == Some("tables")).then(|| list.1.deserialized().ok())?;
+    listed.filter(|it: &Vec<TableRef>| it.len() == tables)?;
+    match (other.0.as_text()?, &mut other.1) {
+        // JSON has no bytes, so none is ever taken for a pickle.
+        ("$pickle", Value::Bytes(pickle)) => Some(Body::Pickle(std::mem::take(pickle))),
+        // With none, it is a plain object that happens to have those two keys.
+        ("value", inner) if tables > 0 => Some(Body::Plain(std::mem::replace(inner, Value::Null))),
+        _ => None,
     }
 }
 

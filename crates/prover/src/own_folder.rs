@@ -25,9 +25,14 @@ pub(crate) fn take_out(folder: &Path, line: Vec<u8>) -> Vec<u8> {
     paths.iter().rfold(line, |line, it| replace(&line, it.as_os_str().as_bytes(), STAND_IN))
 }
 
-/// For a text that the prover in `folder` is to get.
-pub(crate) fn put_in(folder: &Path, text: &[u8]) -> Vec<u8> {
-    replace(text, STAND_IN, folder.as_os_str().as_bytes())
+/// For a text that the prover in `folder` is to get. One that is installed has no folder.
+pub(crate) fn put_in(folder: &Path, text: &[u8]) -> Result<Vec<u8>, allback::Error> {
+    if folder.as_os_str().is_empty() && memmem::find(text, STAND_IN).is_some() {
+        let why = "an installed prover has no copy of a shipped prover's folder, so it cannot be \
+                   given a path into that: pass the file as a table";
+        return Err(allback::Error::Encoding(why.into()));
+    }
+    Ok(replace(text, STAND_IN, folder.as_os_str().as_bytes()))
 }
 
 /// A pickle has the lengths of its texts, so none may change.
@@ -56,4 +61,12 @@ fn a_folder_is_taken_out_of_json_and_left_in_a_pickle() {
         let line = format!("{start} : \"{folder}/a\"").into_bytes();
         assert_eq!(take_out(Path::new(&folder), line.clone()) == line, stays, "{start}");
     }
+}
+
+#[test]
+fn a_prover_without_a_folder_is_given_no_path_into_one() {
+    let path = [STAND_IN, b"/problems"].concat();
+    assert_eq!(put_in(Path::new("/copy"), &path).unwrap(), b"/copy/problems");
+    assert!(put_in(Path::new(""), &path).is_err());
+    assert_eq!(put_in(Path::new(""), b"/problems").unwrap(), b"/problems");
 }

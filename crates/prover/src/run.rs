@@ -107,7 +107,7 @@ fn converse(
         return Err(Error::Arguments);
     }
     let words = format!("{} {} : ", task.name, task.tables.len());
-    let arguments = own_folder::put_in(&process.folder, &task.arguments);
+    let arguments = own_folder::put_in(&process.folder, &task.arguments)?;
     process.give_task(&[words.as_bytes(), &arguments], &|| grace.is_over(cx))?;
     let tables = task.tables.iter().cloned().chain(process.kept.drain(..)).map(Some).collect();
     let mut talk =
@@ -200,7 +200,7 @@ impl Conversation<'_> {
                     self.put(cx, writer.into(), &self.choose(&line, &inner)?)?;
                 }
                 Message::PutFile(path, inner) => {
-                    let path = &own_folder::put_in(&self.process.folder, path);
+                    let path = &own_folder::put_in(&self.process.folder, path)?;
                     match TableBytes::file(self.process.folder.join(OsStr::from_bytes(path))) {
                         Ok(bytes) => self.put(cx, bytes, &self.choose(&line, &inner)?)?,
                         Err(cause) => return refuse(&format!("that file cannot be read: {cause}")),
@@ -319,11 +319,11 @@ impl Conversation<'_> {
         outputs.into_iter().try_for_each(|Output(body, tables)| {
             let (kind, text) = match body {
                 Body::Pickle(pickle) => (" pickle", message::escape(&pickle)),
-                Body::Plain(value) => ("", json(&value)?.into()),
+                Body::Plain(value) | Body::Mentioning(value) => ("", json(&value)?.into()),
             };
             let words = format!("result {} {}{kind} : ", self.tables.len(), tables.len());
             self.tables.extend(tables.into_iter().map(Some));
-            self.answer(cx, &[words.as_bytes(), &own_folder::put_in(&self.process.folder, &text)])
+            self.answer(cx, &[words.as_bytes(), &own_folder::put_in(&self.process.folder, &text)?])
         })
     }
 
@@ -386,6 +386,14 @@ fn json(value: &Value) -> Result<String, Error> {
             };
             format!("{{{}}}", list(entries.iter().map(entry).collect())?)
         }
+        Value::Tag(..) => allback::spelled_out(value.clone())?.to_string(),
         other => serde_json::to_string(other).map_err(|_| refuse())?,
     })
+}
+
+#[test]
+fn a_prover_is_told_an_integer_beyond_64_bits_by_its_digits() {
+    let counts = Value::serialized(&(1_u128 << 64, i128::MIN, u64::MAX)).unwrap();
+    let digits = format!(r#"["{}","{}",{}]"#, 1_u128 << 64, i128::MIN, u64::MAX);
+    assert_eq!(json(&counts).unwrap(), digits);
 }

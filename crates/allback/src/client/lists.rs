@@ -75,11 +75,27 @@ impl Client {
 async fn jobs_at(bank: Queries) -> Option<Vec<JobStatus>> {
     let mut jobs = Vec::<JobStatus>::new();
     loop {
-        let from = jobs.last().map(|last| JobId::new(last.id.home(), last.id.serial() + 1));
+        let from = jobs.last().map(|last| next_id(last.id));
         match bank.ask(Query::Jobs { from }).await {
             Answer::Jobs(page) if page.is_empty() => return Some(jobs),
             Answer::Jobs(page) => jobs.extend(page),
             _ => return None,
         }
+    }
+}
+
+/// Ids are ordered by their serials first, and a bank that has inherited jobs has those of several homes.
+fn next_id(id: JobId) -> JobId {
+    let (home, is_last) = id.home().0.overflowing_add(1);
+    JobId::new(BankId(home), id.serial() + u64::from(is_last))
+}
+
+#[test]
+fn the_next_page_leaves_out_no_job_of_another_home() {
+    let of = |serial| [0, 1, 2, u16::MAX].map(|home| JobId::new(BankId(home), serial));
+    let mut ids = [of(7), of(8)].concat();
+    ids.sort();
+    for pair in ids.windows(2) {
+        assert!(pair[0] < next_id(pair[0]) && next_id(pair[0]) <= pair[1], "{pair:?}");
     }
 }

@@ -10,7 +10,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{Best, Client, Manner};
-use crate::{Error, Refusal, Task};
+use crate::payload::Mentioning;
+use crate::{Error, Refusal, TableRef, Task};
 
 const PATIENCE_VARIABLE: &str = "ALLBACK_RUN_PATIENCE";
 /// A switch restarts, or a laptop finds its next network, in less than this.
@@ -25,6 +26,8 @@ pub struct RunOutcome<T> {
     pub results: Vec<T>,
     /// The best offer to each of its bounds, as [`Job::best_json`](super::Job::best_json) gives it.
     pub best: BTreeMap<String, Best<serde_json::Value>>,
+    /// The tables of each of those, in the order of their `table_index`.
+    pub best_tables: BTreeMap<String, Vec<TableRef>>,
     /// Its counters, and what it cost.
     pub status: JobStatus,
 }
@@ -47,21 +50,28 @@ impl Client {
         for name in status.bounds.keys() {
             best.extend(job.best_json(name)?.map(|offer| (name.clone(), offer)));
         }
+        let read_all = || {
+            let mut best_tables = BTreeMap::new();
+            for name in best.keys() {
+                let tables = job.best(name)?.map(|it: Best<Mentioning>| it.result.1);
+                best_tables.insert(name.clone(), tables.unwrap_or_default());
+            }
+            let results = job.results().collect::<Result<_, Error>>()?;
+            Ok(RunOutcome { results, best: best.clone(), best_tables, status: status.clone() })
+        };
         let mut read = None;
         loop {
             let (fences, takings) = (self.fences(), self.takings());
-            let results = match (job.results().collect(), read) {
+            let outcome = match (read_all(), read) {
                 // The fence came only after the deletion.
-                (Err(Error::Refused(Refusal::NoSuchJob)), Some(results)) => {
-                    return Ok(RunOutcome { results, best, status });
-                }
-                (results, _) => results?,
+                (Err(Error::Refused(Refusal::NoSuchJob)), Some(outcome)) => return Ok(outcome),
+                (outcome, _) => outcome?,
             };
             // A fence voids the references that have been read, and only the job still has their tables.
             let has_tables = takings != self.takings();
             match if has_tables { job.delete_unless_fenced(fences) } else { job.delete() } {
-                Err(Error::Fenced) if has_tables => read = Some(results),
-                deleted => return deleted.and(Ok(RunOutcome { results, best, status })),
+                Err(Error::Fenced) if has_tables => read = Some(outcome),
+                deleted => return deleted.and(Ok(outcome)),
             }
         }
     }

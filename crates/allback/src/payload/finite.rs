@@ -24,10 +24,14 @@ pub(super) struct Doubts {
     pub skipped: BTreeSet<String>,
     /// Whether serde has put a field, an infinity or NaN in a copy of its own, from which any type may read it, or none.
     pub has_copied: bool,
+    /// The floats beyond 64-bit integers that such a copy or a `serde_json::Value` has taken. In JSON each may have been an integer.
+    pub large_floats: Vec<f64>,
 }
 
 thread_local! {
-    static DOUBTS: RefCell<Doubts> = const { RefCell::new(Doubts { skipped: BTreeSet::new(), has_copied: false }) };
+    static DOUBTS: RefCell<Doubts> = const {
+        RefCell::new(Doubts { skipped: BTreeSet::new(), has_copied: false, large_floats: Vec::new() })
+    };
     /// The start of the last text that was read. Before a field's value, that is its name.
     static LAST_TEXT: RefCell<String> = const { RefCell::new(String::new()) };
     static IS_READABLE: Cell<bool> = const { Cell::new(false) };
@@ -111,13 +115,16 @@ impl<'de, T: Visitor<'de>> Visitor<'de> for Finite<T> {
 
     /// CBOR's decoder gives every float to a reader of any value in this way.
     fn visit_f64<E: Error>(self, float: f64) -> Result<T::Value, E> {
+        let is_json = || typeid::of::<T::Value>() == TypeId::of::<serde_json::Value>();
         if !float.is_finite() {
-            if typeid::of::<T::Value>() == TypeId::of::<serde_json::Value>() {
+            if is_json() {
                 return Err(E::custom(Loss::Number(float)));
             }
             if is_copy::<T::Value>() {
                 DOUBTS.with_borrow_mut(|it| it.has_copied = true);
             }
+        } else if float.abs() >= -(i64::MIN as f64) && (is_json() || is_copy::<T::Value>()) {
+            DOUBTS.with_borrow_mut(|it| it.large_floats.push(float));
         }
         self.0.visit_f64(float)
     }

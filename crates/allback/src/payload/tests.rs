@@ -926,3 +926,61 @@ fn a_long_text_is_read_by_a_type_that_only_borrows_it() {
     let bytes = serde_bytes::ByteArray::new([7; 5000]);
     assert_eq!(read::<serde_bytes::ByteArray<5000>>(&bytes).unwrap(), bytes);
 }
+
+#[test]
+fn a_tagged_variant_or_a_flattened_field_may_be_a_reference() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(tag = "kind")]
+    enum Outcome {
+        Proved(TableRef),
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Flat {
+        inner: TableRef,
+        #[serde(flatten)]
+        outer: TableRef,
+    }
+    let result = (Outcome::Proved(table()), Flat { inner: table(), outer: table() });
+    let passed = read::<(Outcome, Flat)>(&result).unwrap();
+    assert_eq!(encode_result(&passed).unwrap().tables.len(), 3);
+    assert_eq!(read::<Mentioning>(&result).unwrap().1.len(), 3);
+    assert_eq!(crate::table::extents_in(&read(&result).unwrap()).len(), 3);
+    assert!(encode_result(&read::<serde_json::Value>(&result.0).unwrap()).is_err());
+}
+
+/// Banks keep digests of flushes that were made so.
+#[test]
+fn a_reference_is_surveyed_as_a_tuple_of_its_id() {
+    let [reference, tuple] = [Survey::of(&table()), Survey::of(&(table().id(),))];
+    assert_eq!(reference.unwrap().content, tuple.unwrap().content);
+}
+
+#[test]
+fn a_task_in_json_takes_no_reference_that_was_read_as_plain_data() {
+    let encode = |model: &str| {
+        let task = DynamicTask::json("check", &format!("[\0, {model}]"));
+        encode_first_task(&DynamicTask { tables: vec![table()], ..task }).map(drop)
+    };
+    encode(r#"{"table_index": 0}"#).unwrap();
+    let plain = read::<serde_json::Value>(&table()).unwrap();
+    assert!(encode(&plain.to_string()).unwrap_err().to_string().contains("plain data"));
+}
+
+#[test]
+fn no_integer_in_a_task_in_json_is_rounded_unless_a_float_reads_it() {
+    #[derive(Serialize, Deserialize)]
+    struct Rest {
+        #[serde(flatten)]
+        all: BTreeMap<String, serde_json::Value>,
+    }
+    let decode = |wide: &str, flat: &str| {
+        let json = format!(r#"[{0}, {0}, [{wide}], {{"n": {flat}}}]"#, u128::MAX);
+        decode_json::<(u128, f64, serde_json::Value, Rest)>(json.as_bytes(), &mut Handles::new())
+    };
+    for sound in ["18446744073709551615", "1e30", r#""18446744073709551617""#] {
+        assert_eq!(decode(sound, sound).unwrap().0, u128::MAX);
+    }
+    for wide in ["18446744073709551617", "-9223372036854775809"] {
+        assert!(decode(wide, "0").is_err() && decode("0", wide).is_err(), "{wide}");
+    }
+}

@@ -1,6 +1,8 @@
 //! `allback get`.
 
 use std::path::PathBuf;
+use std::sync::mpsc::{self, Receiver};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use allback::{ClientOptions, Downloaded, Job};
@@ -38,12 +40,14 @@ pub fn run(Args { name, out: dir, timeout, client }: Args, out: Output) -> Resul
         // Otherwise a wrong folder would be reported only after the verdict, which may take hours.
         Job::check_download(&dir).with_context(failure)?;
         let (began, job) = (Instant::now(), job::find(client, &name)?);
+        let mut stall = None;
         let verdict = loop {
             let left = timeout.unwrap_or(Duration::MAX).saturating_sub(began.elapsed());
             let status = job.wait_timeout(left.min(LOOK_EVERY))?;
             if let Some(verdict) = status.verdict {
                 break verdict;
-            } else if left <= LOOK_EVERY || status.parked.tasks > 0 && job.is_stalled()? {
+            } else if left <= LOOK_EVERY || status.parked.tasks > 0 && is_stalled(&job, &mut stall)?
+            {
                 output::note("the job has no verdict, so nothing was written");
                 job::show(&status, out)?;
                 return Ok(Exit::StillRunning);
@@ -64,4 +68,19 @@ pub fn run(Args { name, out: dir, timeout, client }: Args, out: Output) -> Resul
         out.print(json, text)?;
         Ok(Some(&verdict).into())
     })
+}
+
+/// Asks on another thread, so that the timeout holds while a bank is down. A question that is still `open` stands.
+fn is_stalled(
+    job: &Job,
+    open: &mut Option<Receiver<Result<bool, allback::Error>>>,
+) -> Result<bool> {
+    let answer = open.get_or_insert_with(|| {
+        let (job, (sender, answer)) = (job.clone(), mpsc::channel());
+        thread::spawn(move || sender.send(job.is_stalled()));
+        answer
+    });
+    let Ok(answer) = answer.recv_timeout(LOOK_EVERY) else { return Ok(false) };
+    *open = None;
+    Ok(answer?)
 }

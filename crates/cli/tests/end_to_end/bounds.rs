@@ -149,6 +149,18 @@ fn only_the_best_offer_keeps_its_tables() {
 }
 
 #[test]
+fn run_gives_the_tables_of_the_best_offer() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--workers 1 --banks 1");
+    let client = up.client();
+    let outcome = client.run::<()>(&Bid::MinWithTable(42)).unwrap();
+    assert!(client.jobs().unwrap().is_empty());
+    assert_eq!(&*client.map(&outcome.best_tables["best"][0]).unwrap(), b"42");
+    drop(outcome);
+    up.expect_no_tables(&client);
+}
+
+#[test]
 fn bounds_work_up_to_their_limits_and_fail_the_job_by_name_beyond() {
     let turn = Turn::take();
     let up = Up::with_test_tasks(&turn, "--workers 2 --banks 2");

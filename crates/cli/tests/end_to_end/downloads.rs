@@ -127,3 +127,22 @@ fn a_kill_leaves_nothing_that_looks_whole_and_a_fence_only_costs_time() {
     let table = dir.join("tables").join(&names_in(&dir.join("tables"))[0]);
     assert!(fs::read(table).unwrap() == pattern(LEN));
 }
+
+#[test]
+fn its_timeout_holds_while_the_home_of_a_job_with_a_parked_task_is_away() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 1 --replicas 1 --workers 1 --slots 2");
+    let client = up.client().parking_failures();
+    let tasks = [Do::Fail, Do::Forever(client.put(vec![0]).unwrap())];
+    let job = client.submit("job", &Do::All(tasks.map(|it| Do::Spawn(it.into())).into())).unwrap();
+    eventually("a task is parked", || job.status().unwrap().parked.tasks > 0);
+    let (mut get, said) = (up.command("get job --timeout 5s --out"), turn.path("said"));
+    let mut get =
+        Process::start(get.arg(turn.path("out")).stderr(fs::File::create(&said).unwrap()));
+    eventually("it has found the job", || fs::read_to_string(&said).unwrap().contains("verdict"));
+    let bank = up.pids("bank")[0];
+    signal(bank, libc::SIGSTOP);
+    within(60, "it gives up", || !get.is_running());
+    signal(bank, libc::SIGCONT);
+    assert_eq!(get.finish().code, Some(5));
+}

@@ -4,7 +4,8 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
-use allback::{Client, DynamicTask, Job, TableRef, Verdict};
+use allback::{Client, Context, DynamicTask, Job, TableRef, Task, TaskError, Verdict};
+use serde::{Deserialize, Serialize};
 
 use crate::harness::*;
 
@@ -56,6 +57,43 @@ fn the_words_of_a_fixed_limit_in_a_tasks_arguments_or_log_do_not_cut_its_tries_s
     let client = up.client();
     let jobs = [submit(&client, "errs", &format!("{words:?}")), submit(&client, "exits", "0")];
     assert_eq!(jobs.map(|it| it.wait().unwrap().verdict), [const { Some(Verdict::Done) }; 2]);
+}
+
+/// Has a prover's `relay` read a result with two tables.
+#[derive(Serialize, Deserialize)]
+pub struct Relay(bool);
+
+impl Task for Relay {
+    const NAME: &'static str = "relay_in_rust";
+
+    fn run(self, cx: &mut Context) -> Result<(), TaskError> {
+        if self.0 {
+            let then = DynamicTask { name: "relay".into(), ..DynamicTask::default() };
+            return Ok(cx.scope(&then, |cx| cx.spawn(&Relay(false)))?);
+        }
+        let result = (cx.put("trace")?, 7, [cx.put("proof")?]);
+        Ok(cx.emit(&result)?)
+    }
+}
+
+#[test]
+fn a_prover_gets_the_tables_of_a_rust_result() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--workers 1 --banks 1");
+    let relay = r#"echo allback 2 relay
+        while read -r _ n _; do
+            echo "$n results"; read -r _; read -r _ first count _ it
+            echo "$n emit tables=$((first + 1)) : $count"; echo "$n done"
+        done"#;
+    let _prover = Process::start(up.command("worker --slots 1").args(["--", "sh", "-c", relay]));
+    #[derive(Serialize, Deserialize)]
+    struct Relayed {
+        value: u32,
+        tables: Vec<TableRef>,
+    }
+    let client = up.client();
+    let Relayed { value, tables } = &client.run(&Relay(true)).unwrap().results[0];
+    assert_eq!((*value, &*client.map(&tables[0]).unwrap()), (2, &b"proof"[..]));
 }
 
 #[test]

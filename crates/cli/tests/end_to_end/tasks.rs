@@ -75,6 +75,7 @@ fn worker_program() {
             .task::<crate::memory::Eat>()
             .task::<crate::slots::Wide>()
             .task::<crate::downloads::Proof>()
+            .task::<crate::provers::Relay>()
             .task::<crate::pools::Visit>()
             .task::<crate::pools::Reflush>()
             .task::<Chore>()

@@ -103,7 +103,7 @@ impl Link {
         cx: &mut Context,
     ) -> Result<(), Error> {
         let (mut looked_at, mut is_cancelled) = (Instant::now(), false);
-        let (mut is_draining, mut must_stay) = (false, false);
+        let mut is_draining = false;
         loop {
             let request = self.hear(process, &|| false)?;
             let first_new = self.held.next;
@@ -114,7 +114,6 @@ impl Link {
             }
             match request {
                 None => {}
-                Some(Request::Tell(Method::Stay)) => must_stay = true,
                 Some(Request::Tell(Method::Keeping)) => grace.note_keeping(),
                 Some(Request::Tell(method)) => _ = calls.make(method, cx)?,
                 Some(Request::Ask(method)) => {
@@ -126,7 +125,7 @@ impl Link {
                 Some(Request::Done(Some(traceback))) => {
                     // So that in the job's log the error comes after what led to it.
                     process.stderr.catch_up();
-                    process.spent_at = (!must_stay).then(Instant::now);
+                    process.spent_at = Some(Instant::now());
                     return Err(Error::Reported(traceback));
                 }
                 Some(_) => return Err(garbled()),
@@ -239,7 +238,7 @@ impl Calls<'_> {
             Method::OnFailure(call) => cx.on_failure_at(place(&call), &self.task(call)?)?,
             Method::Checkpoint(rest) => cx.checkpoint(&self.task(rest)?)?,
             Method::Excuse => cx.excuse(),
-            Method::Stay | Method::Keeping => {}
+            Method::Keeping => {}
             Method::CancelScope => cx.cancel_scope()?,
             Method::Flush(name) => cx.flush(name)?,
             Method::Emit(body, tables) => cx.emit(&Output(body, held.tables(&tables)?))?,

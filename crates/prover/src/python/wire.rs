@@ -15,7 +15,7 @@ pub use crate::output::{Body, Output};
 /// The process's first and only line. The worker answers with the file of their [rings](super::ring).
 ///
 /// Raise the number with any change here or there: the command and the package may be installed apart.
-pub const GREETING: &str = "allback python 6";
+pub const GREETING: &str = "allback python 7";
 
 /// Names a table, a view, a writer or a pending table that the worker holds for the process. None is used twice.
 pub type Number = u64;
@@ -43,8 +43,6 @@ pub enum Method {
     OnFailure(Call),
     Checkpoint(Call),
     Excuse,
-    /// Its process is to stay if this run fails, since a new one would load other code.
-    Stay,
     /// It has asked for `cx.kept`, which is empty.
     Keeping,
     CancelScope,
