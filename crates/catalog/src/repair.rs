@@ -12,6 +12,7 @@ use fastrand::Rng;
 use crate::disk_list::{DiskList, DiskOwner};
 use crate::placement::Placement;
 use crate::races::{self, Races};
+use crate::refusals::Refusals;
 use crate::{Catalog, Record};
 
 /// Decides which tables need another copy, from where to where, and when their turn comes.
@@ -30,6 +31,7 @@ pub(crate) struct Repairs {
     doubted: BTreeMap<DiskId, Time>,
     /// How the last repair to each disk went, if that was lately.
     paces: BTreeMap<DiskId, Pace>,
+    pub refusals: Refusals,
     races: Races,
     /// The table whose copy is to be raced at this timeout, if two disks are free.
     to_race: Option<TableId>,
@@ -79,6 +81,9 @@ pub(crate) struct RepairOrder {
     is_unheard: bool,
     /// Whether it was given because all its table's other orders were unheard.
     is_stand_in: bool,
+    /// Whether it [moves](crate::moves) a copy. Moves have a window of their own, since the repairs that wait for
+    /// their room would fill a common one.
+    is_move: bool,
 }
 
 /// The live copies of a table that needs another.
@@ -96,11 +101,14 @@ struct Search {
 }
 
 /// A disk starts no repair while it sends or receives this many bytes of others.
-const WINDOW: u64 = 64 << 20;
-/// What even the smallest table counts as, for its connection and its fsyncs.
-const MIN_WEIGHT: u64 = WINDOW / 8;
-/// The same while a worker waits to leave. Its notice is short, so its small tables go many at a time.
-const MIN_LEAVING_WEIGHT: u64 = WINDOW / 256;
+pub(crate) const WINDOW: u64 = 64 << 20;
+/// Each repair takes a connection and fsyncs, so at first only this many small tables fit in a window. Each one
+/// that has not lagged makes room for one more.
+const FEWEST_AT_ONCE: usize = 8;
+/// A notice is short, so the small tables of a worker that waits to leave go this many at a time from the start.
+const MOST_AT_ONCE: usize = 256;
+/// Every timeout looks at every order, so windows do not widen while there are this many.
+const MANY_ORDERS: usize = 1024;
 const REPEAT: Time = Time::from_secs(1);
 /// A repair whose source has not said for this long that it goes on is tried between other disks. The source
 /// itself gives up one that makes no progress, so a repair that is only slow takes as long as it needs.
@@ -207,6 +215,7 @@ impl Repairs {
     /// Notes that these `copies` are on record. A source may answer a routine order with a copy that an
     /// earlier leader had ordered to another disk.
     pub fn finish(&mut self, copies: &Copies) {
+        copies.disks.iter().for_each(|&disk| self.refusals.note_taken(disk, copies.digest.len));
         let is_done = |(_, to): &(_, DiskId), order: &mut RepairOrder| {
             copies.disks.contains(to) || order.urgency == Urgency::Routine
         };
@@ -263,6 +272,50 @@ impl Repairs {
         }
     }
 
+    /// The same if that disk is full.
+    pub fn note_no_room(
+        &mut self,
+        table: TableId,
+        to: DiskId,
+        disk_list: &mut DiskList,
+        now: Time,
+    ) {
+        self.fail(table, to);
+        let Some(order) = self.orders.get_mut(&(table, to)) else { return };
+        self.refusals.note(to, order.bytes, now);
+        // The next disk is tried at once, unless it has come to those that have just failed.
+        if !disk_list.is_shunned(to) {
+            order.give_up_at = now;
+        }
+        disk_list.shun(to, now);
+    }
+
+    pub fn has_order(&self, table: TableId) -> bool {
+        self.orders.range(orders_of(table)).next().is_some()
+    }
+
+    /// Orders the new copy of a move, and returns its weight.
+    pub fn order_move(
+        &mut self,
+        table: TableId,
+        record: &Record,
+        source: &DiskOwner,
+        to: &DiskOwner,
+        now: Time,
+    ) -> u64 {
+        let order = self.new_order(record, source, to, Urgency::Routine, now);
+        let weight = order.weight;
+        self.orders.insert((table, to.1.id), RepairOrder { is_move: true, ..order });
+        weight
+    }
+
+    /// The weight of the moves that each disk takes part in.
+    pub fn load_of_moves(&self) -> BTreeMap<DiskId, u64> {
+        let mut load = RepairLoad::default();
+        self.orders.values().filter(|it| it.is_move).for_each(|it| load.add(it, false, self.now));
+        load.disks
+    }
+
     /// Whether a copy of `table` is being made, and has not failed.
     pub fn is_under_way(&self, table: TableId) -> bool {
         self.orders.range(orders_of(table)).any(|(_, order)| !order.has_failed)
@@ -283,8 +336,7 @@ impl Repairs {
         self.doubted.retain(|_, until| now < *until);
         let is_void = |&(table, _): &(TableId, DiskId), order: &mut RepairOrder| {
             let works = |worker| {
-                disk_list.by_worker(worker).is_some()
-                    && disk_list.condition(worker) == Condition::Sound
+                disk_list.by_worker(worker).is_some() && disk_list.condition(worker).is_readable()
             };
             let would_count = works(order.to.0) && !disk_list.is_leaving(order.to.0);
             let is_late = order.give_up_at <= now;
@@ -297,6 +349,7 @@ impl Repairs {
                 // look no worse than the sound ones that had tried to send to them.
                 self.doubted.insert(order.from, now + DOUBTED_FOR);
                 disk_list.shun(to, now);
+                self.paces.entry(to).and_modify(|pace| pace.streak = 0);
             }
             self.inspect(table, record, placement, disk_list);
         }
@@ -336,7 +389,7 @@ impl Repairs {
         now: Time,
     ) {
         let mut load = RepairLoad::default();
-        for (&(table, _), order) in &self.orders {
+        for (&(table, _), order) in self.orders.iter().filter(|(_, it)| !it.is_move) {
             let is_first = self.heard_orders(table).all(|it| it.began >= order.began)
                 && catalog
                     .get(table)
@@ -370,16 +423,23 @@ impl Repairs {
                 (!is_free(disk), is_doubted, load.of(disk), rng.u8(..))
             };
             let sources = live.counted.iter().chain(&live.leaving);
-            let Some((source, from)) = sources.min_by_key(cost).filter(|it| is_free(&it.1)) else {
+            let Some(source @ (_, from)) = sources.min_by_key(cost).filter(|it| is_free(&it.1))
+            else {
                 continue;
             };
             let urgency = live.urgency();
             let suits = |disk: &Disk| {
                 disk_list.by_disk(disk.id).is_some_and(|it| live.counts(it, disk_list))
             };
+            let would_count = placement.would_count(disk_list, &disks);
+            let may_help = |disk: &Disk| suits(disk) && would_count(disk);
+            self.refusals.forgive_if_none_is_left(disk_list, record.bytes(), may_help);
+            let full = self.refusals.all_full(disk_list, record.bytes(), may_help);
+            self.refusals.demand_room(full.into_iter(), &disks);
             // Orders to a slow disk last longest, and would in the end take all of their source's window.
             let has_turn = |to: &Disk| {
                 is_free(to)
+                    && self.refusals.may_take(to, record.bytes())
                     && !self.orders.contains_key(&(table, to.id))
                     && (urgency == Urgency::Routine || load.between(from, to, urgency) < window / 3)
             };
@@ -404,28 +464,47 @@ impl Repairs {
                 }
                 continue;
             };
-            let least = if live.leaving.is_empty() { MIN_WEIGHT } else { MIN_LEAVING_WEIGHT };
             let order = RepairOrder {
-                source: *source,
-                from: from.id,
-                to: to.clone(),
-                urgency,
-                weight: record.bytes().clamp(least, WINDOW),
-                bytes: record.bytes(),
-                began: now,
-                repeat_at: now,
-                give_up_at: now + PATIENCE,
-                has_failed: false,
-                left: None,
                 is_challenger,
-                is_unheard: false,
-                is_stand_in: self.orders.range(orders_of(table)).next().is_some()
-                    && self.heard_orders(table).next().is_none(),
-                patience: Some(now + lags_after(record.bytes())),
+                is_stand_in: self.has_order(table) && self.heard_orders(table).next().is_none(),
+                ..self.new_order(record, source, to, urgency, now)
             };
             load.add(&order, is_first, now);
             self.orders.insert((table, to.1.id), order);
             self.queue.remove(&turn);
+        }
+    }
+
+    fn new_order(
+        &self,
+        record: &Record,
+        (source, from): &DiskOwner,
+        to: &DiskOwner,
+        urgency: Urgency,
+        now: Time,
+    ) -> RepairOrder {
+        let at_once = match urgency {
+            Urgency::Routine if self.orders.len() >= MANY_ORDERS => FEWEST_AT_ONCE,
+            Urgency::Routine => MOST_AT_ONCE.min(FEWEST_AT_ONCE + self.streak(&to.1)),
+            Urgency::HandOver | Urgency::Rescue => MOST_AT_ONCE,
+        };
+        RepairOrder {
+            source: *source,
+            from: from.id,
+            to: to.clone(),
+            urgency,
+            weight: record.bytes().clamp(WINDOW / at_once as u64, WINDOW),
+            bytes: record.bytes(),
+            began: now,
+            repeat_at: now,
+            give_up_at: now + PATIENCE,
+            has_failed: false,
+            left: None,
+            is_challenger: false,
+            is_unheard: false,
+            is_stand_in: false,
+            is_move: false,
+            patience: Some(now + lags_after(record.bytes())),
         }
     }
 
@@ -502,6 +581,7 @@ impl Repairs {
                 Some((owner, Condition::Sound)) if disk_list.is_leaving(owner.0) => {
                     leaving.push(owner)
                 }
+                Some((owner, Condition::ReadOnly)) => leaving.push(owner),
                 Some((owner, Condition::Sound)) => counted.push(owner),
                 Some((_, Condition::Silent)) => expected_back += 1,
                 Some((_, Condition::HungUp | Condition::GivenUp)) | None => {}

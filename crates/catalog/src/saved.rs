@@ -35,7 +35,7 @@ impl Saved {
         for (worker, disk) in disks.iter().filter_map(|&disk| list.by_disk(disk)) {
             match list.condition(*worker) {
                 _ if live.contains(&disk) || silent.contains(&disk) => {}
-                Condition::GivenUp => {}
+                Condition::GivenUp | Condition::ReadOnly => {}
                 Condition::Sound => live.push(disk),
                 _ if list.is_away(disk.id) => live.push(disk),
                 Condition::Silent => silent.push(disk),
@@ -58,6 +58,16 @@ impl Saved {
         list: &DiskList,
     ) -> Option<Saved> {
         Saved::test(&list.reliable_among(disks), placement, list)
+    }
+
+    /// The same for a copy that could as well stay. It does so unless the others are as safe without it.
+    pub(crate) fn to_spare(
+        disks: &[DiskId],
+        placement: Placement,
+        list: &DiskList,
+    ) -> Option<Saved> {
+        let is_spread = !placement.lacks_a_machine(list, &list.reliable_among(disks));
+        Saved::to_last(disks, placement, list).filter(|_| placement.is_informed && is_spread)
     }
 
     /// The disks that counted.
