@@ -136,9 +136,10 @@ fn its_timeout_holds_while_the_home_of_a_job_with_a_parked_task_is_away() {
     let tasks = [Do::Fail, Do::Forever(client.put(vec![0]).unwrap())];
     let job = client.submit("job", &Do::All(tasks.map(|it| Do::Spawn(it.into())).into())).unwrap();
     eventually("a task is parked", || job.status().unwrap().parked.tasks > 0);
-    let (mut get, said) = (up.command("get job --timeout 5s --out"), turn.path("said"));
-    let mut get =
-        Process::start(get.arg(turn.path("out")).stderr(fs::File::create(&said).unwrap()));
+    let (mut get, said) = (up.command("get job --timeout 5s"), turn.path("said"));
+    let mut get = Process::start(
+        get.arg("--out").arg(turn.path("out")).stderr(fs::File::create(&said).unwrap()),
+    );
     eventually("it has found the job", || fs::read_to_string(&said).unwrap().contains("verdict"));
     let bank = up.pids("bank")[0];
     signal(bank, libc::SIGSTOP);
