@@ -86,6 +86,10 @@ impl World {
                 (worker < shape.keepers)
                     .then(|| (machine, Disk::new(machine, rng.u64(..), domain))),
             );
+            if let Some((disk, small)) = disks.get_mut(&machine).zip(shape.small_disks.get(worker))
+            {
+                (disk.domain, disk.room) = (small.0.into(), small.1);
+            }
             first.extend((worker < shape.first_workers).then_some(machine));
             let is_outdated = shape.is_mixed && worker % 2 == 1;
             let size = 1 + u32::from(shape.larger_worker == Some(worker));
@@ -227,6 +231,11 @@ impl World {
     /// The status of the job that began with `root`, even if it has been deleted.
     pub fn status(&self, root: TaskNo) -> allback_protocol::status::JobStatus {
         self.shared.checker().status(root).expect("the job has been submitted")
+    }
+
+    /// The same for one that may have gone back to a backup.
+    pub fn latest_status(&self, root: TaskNo) -> allback_protocol::status::JobStatus {
+        self.shared.checker().latest_status(root).expect("the job has a home")
     }
 
     /// How many slots the job that began with `root` has just now.

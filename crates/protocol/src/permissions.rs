@@ -31,18 +31,20 @@ impl Role {
     /// Whether it may send `message`, provided that its hello has called for such messages.
     pub fn may_send(self, message: &ToBank) -> bool {
         use ToCatalog::{
-            Crowded, GivenUp, Leaving, Lost, RepairFailed, Repairing, Sampled, Saving, Unheard,
-            Verified,
+            Crowded, GivenUp, Leaving, Lost, MakingRoom, NoRoom, RepairFailed, Repairing, Sampled,
+            Saving, Unheard, Verified,
         };
         let is_of_a_disk = matches!(
             message,
             ToBank::ForCatalog {
                 message: Lost(..)
                     | RepairFailed(..)
+                    | NoRoom(..)
                     | Repairing(..)
                     | Unheard(..)
                     | Leaving(..)
                     | Crowded(..)
+                    | MakingRoom(..)
                     | Sampled(..)
                     | Saving { .. }
                     | GivenUp(_)
@@ -98,6 +100,7 @@ impl Role {
             | Request::KeepOutput { .. } => self != Role::Worker,
             // It takes a share of a table by its id alone, on the word of a loan.
             Request::KeepBorrowed(_) => self.is_trusted(),
+            Request::MetLoss(_) => self.is_trusted(),
             _ => true,
         }
     }

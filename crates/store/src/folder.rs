@@ -46,6 +46,8 @@ pub(crate) struct Folder {
     root: PathBuf,
     tables: PathBuf,
     budget: u64,
+    /// The most that it could hold: its budget, or its file system's size.
+    pub size: u64,
     /// The size of each copy that has a file of its own. Never locked during a system call.
     saved: Mutex<FxHashMap<TableId, u64>>,
     saved_bytes: AtomicU64,
@@ -293,6 +295,13 @@ impl Folder {
         }
     }
 
+    /// Whether the kernel refuses all writes, as it does after an error in the journal. The flags of the
+    /// mount do not always show that.
+    pub fn is_read_only(&self) -> bool {
+        let opened = File::options().write(true).open(self.root.join("lock"));
+        opened.is_err_and(|error| error.kind() == ErrorKind::ReadOnlyFilesystem)
+    }
+
     /// Deletes the copies of tables that have been freed, in the background.
     pub fn free(self: Arc<Self>, tables: Vec<TableId>) {
         self.standing.lock().forget(&tables);
@@ -412,6 +421,7 @@ impl Folder {
             File::open(&tables)?.sync_all()?;
         }
         File::create(root.join(format!("disk-{id}.v{VERSION}")))?;
+        let space = rustix::fs::statvfs(root)?;
         let folder = Folder {
             id,
             drive,
@@ -419,6 +429,7 @@ impl Folder {
             root: root.into(),
             tables,
             budget,
+            size: budget.min(space.f_blocks.saturating_mul(space.f_frsize)),
             saved_bytes: saved.values().sum::<u64>().into(),
             saved: Mutex::new(saved),
             unsaved_bytes: 0.into(),
