@@ -21,3 +21,6 @@ Two things follow. A dropped member warns its scope that it will never finish, w
 The exhaustive model of escrows has no cancellations of this kind.
 
 **Tests.** `a_scope_is_cancelled_from_inside_escrows_whose_tables_are_never_saved` and `so_it_is_by_the_putter_itself`, among the escrows' stories.
+
+**It was also a wrong answer.** A model that read the pen's code showed that later: while the cancellation waited, a timer's cancellation or a failed premise came first and took the proof away, and late results overflowed the scope.
+All three of its scenes pass with this fix. A cancellation still counts only once the banks have dropped the escrow's members, so such a report can overtake it for that long, as it can one that is on its way from another bank.
