@@ -99,11 +99,15 @@ pub(super) enum Item {
     /// About a job that is being resumed.
     Embargo(super::resume::Embargo),
     /// About the [stand-in](super::rewind) for a protected job.
-    Rewind(super::rewind::Message),
+    Rewind(super::rewind::stand_ins::Message),
     /// From its home: the [escrow](super::escrows) can no longer be void. [`Item::Forget`] follows.
     Firm(EscrowId),
     /// To its home: make the escrow void, unless it has a fate.
     Doom(EscrowId),
+    /// From its home: drop the escrow's tasks, but let their reports through. [`Item::Forget`] follows.
+    Curtail(EscrowId),
+    /// From its home: some job has gone back to a backup.
+    Rewound,
 }
 
 impl Item {
@@ -161,14 +165,13 @@ impl Item {
             Item::RemovalMessage(message) => message.credit_held(),
             Item::HeldBack(share) => vec![share.credit()],
             Item::SeenKeys(message) => Vec::from_iter(message.share().map(Share::credit)),
-            Item::Owners(..) | Item::ForgetGoals(_) | Item::Names(_) | Item::Rewind(_) => {
-                Vec::new()
-            }
+            Item::Rewind(message) => Vec::from_iter(message.share().map(Share::credit)),
+            Item::Owners(..) | Item::ForgetGoals(_) | Item::Names(_) => Vec::new(),
             Item::Pause(_) | Item::Dropping(_) | Item::SuccessElsewhere(..) => Vec::new(),
             Item::Spread(..) | Item::Suspension(..) | Item::Deleted(_) | Item::Forgotten(_) => {
                 Vec::new()
             }
-            Item::Cost(..) | Item::Unfinished(_) => Vec::new(),
+            Item::Cost(..) | Item::Unfinished(_) | Item::Curtail(_) | Item::Rewound => Vec::new(),
             Item::Settings(..) | Item::Firm(_) | Item::Doom(_) => Vec::new(),
             Item::Cancel(_) | Item::Forget(_) | Item::Windows(_) | Item::Embargo(_) => Vec::new(),
         }
