@@ -6,6 +6,7 @@
 //! save:  Request, chunks, Step::Finish  ->      <- Reply::Saved, or Reply::Lacking and again from the chunks
 //! help:  Request, chunks, Step::End  ->      <- Reply::Received
 //! errand: Request  ->      <- Reply::Errand
+//! vouch: Request  ->      <- Reply::Saved
 //! ```
 //!
 //! Each chunk is a frame of its own. A server that is busy sends empty frames, so a client can
@@ -60,6 +61,8 @@ pub(crate) enum Wish {
     Errand(Box<Order>),
     /// Asks whether the disk still has its copy. Answered by [`Reply::Saved`].
     HasCopy,
+    /// The same, once it has read all of that, and found it to have this digest.
+    Vouch(Digest),
 }
 
 /// Begins one of the streams that bring the chunks of a new copy.
@@ -228,6 +231,7 @@ impl Wish {
             Wish::Get { digest, .. } => digest.len,
             Wish::Parts { ranges, .. } => ranges.len().saturating_mul(CHUNK_BYTES) as u64,
             Wish::Save(save) | Wish::Repair(save) => save.manifest.len(),
+            Wish::Vouch(digest) => digest.len,
             Wish::Unsaved { .. } | Wish::HasCopy => 0,
             Wish::Errand(_) => allback_place::OBJECT_BYTES as u64,
         }

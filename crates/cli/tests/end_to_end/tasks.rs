@@ -149,6 +149,10 @@ pub enum Do {
     Panic,
     /// Ends its worker's process, unless the file exists.
     CrashUnless(PathBuf),
+    /// Emits an object that has a clean-up.
+    PutObject,
+    /// Does this, and carries on if it errs.
+    Try(Box<Do>),
 }
 
 /// Holds tasks until a test opens it, and tells the test who has arrived.
@@ -205,6 +209,11 @@ impl Task for Do {
             Do::Put { len } => {
                 let table = cx.put(pattern(len))?;
                 cx.emit(&table)?;
+            }
+            Do::Try(step) => _ = step.run(cx),
+            Do::PutObject => {
+                let object = cx.put_object("somewhere", &Do::All(Vec::new()))?;
+                cx.emit(&object)?;
             }
             Do::PutAndPass { len, creator, reader } => {
                 let table = cx.put(pattern(len))?;
