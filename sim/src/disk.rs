@@ -21,7 +21,7 @@ pub(crate) struct Disk {
     pub arriving: BTreeMap<TableId, Time>,
     /// How long a put's copy to it takes.
     pub put_time: Time,
-    /// When it last confirmed each copy.
+    /// When it last confirmed each copy, by the world's clock.
     pub taken: BTreeMap<TableId, Time>,
     /// The round in which it has offered its copies, until its next audit.
     pub round: Option<u64>,
