@@ -163,16 +163,6 @@ def uses(text: str | bytes) -> list[Use]:
 
 
 @functools.lru_cache(1 << 12)
-def by_word(text: str | bytes) -> dict[object, list[Use]]:
-    """Its uses by their last names, and by those of what it has imported for them."""
-    found: dict[object, list[Use]] = {}
-    for it in uses(text):
-        for word in {it.last, it.origin.rpartition(".")[2]}:
-            found.setdefault(word, []).append(it)
-    return found
-
-
-@functools.lru_cache(1 << 12)
 def stores(text: str | bytes) -> list[Use]:
     """Its assignments whose targets are written out."""
     found = (it for it in uses(text) if it.kind == "store")

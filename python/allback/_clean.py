@@ -13,7 +13,7 @@ import traceback
 from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
-from . import _copy, _hashes, _job, _modules, _native, _package_state, _settings
+from . import _copy, _hashes, _job, _modules, _native, _package_state, _seeds, _settings
 from ._variables import Variables
 from .errors import AllbackError
 
@@ -24,6 +24,7 @@ REMEMBERED = 8
 class Clean(NamedTuple):
     variables: dict[str, bytes]
     packages: _package_state.Digests
+    generators: dict[str, str]
 
 
 _known: dict[object, Clean] = {}
@@ -120,16 +121,17 @@ def main() -> None:
             if copy:
                 _job.import_in(copy, start, imports, {})
             else:
-                _copy.divert_logs("", lambda: True)
+                _copy.divert_logs(lambda: True)
                 imports.run(_modules.Finder())
             variables = Variables(imports, copy)
             variables.digest(
                 key for key, it in variables.all.items() if it.module not in imports.typed_in
             )
+            generators = {it: _seeds.digest(it) for it in _seeds.GENERATORS if it in sys.modules}
             _settings.restore(pickle.loads(bytes.fromhex(settings)))
             packages = _package_state.after_importing(modules, used) if used else {}
             file.seek(0)
-            pickle.dump((variables.digests, packages), file)
+            pickle.dump((variables.digests, packages, generators), file)
     except BaseException:  # noqa: BLE001
         traceback.print_exc()
         os._exit(1)

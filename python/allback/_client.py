@@ -263,9 +263,8 @@ class Client(Tables):
     ) -> Job:
         """Like `submit`, but each shared goal that finishes is kept until the job is deleted."""
         client = self._taking_options(task, args, kwargs)
-        submit = partial(
-            client._submit, name, keeps_lemmas=True, parks=take_on_failure(task, kwargs)
-        )
+        parks = take_on_failure(task, kwargs)
+        submit = partial(client._submit, name, keeps_lemmas=True, parks=parks)
         return self._start(submit, task, args, kwargs)
 
     def submit_json(

@@ -14,7 +14,7 @@ from . import _hindrances, _native, _pickling, _poison, _sympy, _threads, _unshi
 from ._native import PendingTable, TableRef
 from ._pickling import PROTOCOL
 from ._tables import Tables
-from ._task import Call, Child, GoalKey, P, Role, Task, call, goal_key
+from ._task import Call, Child, GoalKey, P, Role, Task, checked, goal_key
 from .errors import AllbackError
 
 if TYPE_CHECKING:
@@ -75,7 +75,7 @@ class Context(Tables):
             else:
                 if arguments.find(_sympy.MARK) < 0:
                     return self._native.spawn_plain(task._type, arguments, task._options)
-        self._spawn((call(task, args, kwargs, self._proof), None, None))
+        self._spawn((self._call(task, args, kwargs), None, None))
 
     def spawn_once(self, tag: GoalKey, task: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> None:
         """Adds a child as a unique task: of all that this job spawns under `tag`, exactly one counts.
@@ -83,7 +83,7 @@ class Context(Tables):
         So the tag must hold all that the outcome depends on. The task belongs to the job: no scope waits
         for it, cancels it or gets its results.
         """
-        self._spawn((call(task, args, kwargs, self._proof), None, (None, goal_key(tag))))
+        self._spawn((self._call(task, args, kwargs), None, (None, goal_key(tag))))
 
     def scope(
         self, then: Task[P], /, *args: P.args, **kwargs: P.kwargs
@@ -96,7 +96,7 @@ class Context(Tables):
         While it is open, only the block may spawn, with the threads, coroutines and pools that it
         sets to work. Those must have spawned before it ends.
         """
-        return self._scope(call(then, args, kwargs, self._proof))
+        return self._scope(self._call(then, args, kwargs))
 
     def limit(self, seconds: float, instead: Task[P], /, *args: P.args, **kwargs: P.kwargs) -> None:
         """Gives this run so long from now on. If it has not returned by then, `instead` runs.
@@ -166,7 +166,7 @@ class Context(Tables):
         An "alternative" that has a result cancels the rest of the scope. So does a "premise" that has
         none or is unresolved, and the scope then has no results at all.
         """
-        self._spawn((call(task, args, kwargs, self._proof), None, (role, goal_key(statement))))
+        self._spawn((self._call(task, args, kwargs), None, (role, goal_key(statement))))
 
     def cancel_scope(self) -> None:
         """Drops the rest of the scope that this task is in, once this task has returned.
@@ -276,7 +276,7 @@ class Context(Tables):
         return self._native.worker()
 
     def _call(self, task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any]) -> Call:
-        return call(task, args, kwargs, self._proof)
+        return checked(task)._encode(args, kwargs, self._proof)
 
     def _ensure_sound(self) -> None:
         """Before each call whose effect may outlast the run: raises if the run is bound to fail at its end."""

@@ -20,13 +20,12 @@ OPENINGS = frozenset(["open", "os.listdir", "os.scandir"])
 # One of a shell's.
 WORD = re.compile(r"""[^\s;|&<>()'"`=]+""")
 
-_copy = ""
+# Its path, if this process has one.
+top = ""
 
 
-def divert_logs(copy: str, is_loading: Callable[[], bool]) -> None:
+def divert_logs(is_loading: Callable[[], bool]) -> None:
     """Has a log beside the code go to the job's own. Any other that an import opens is the client's, and is not emptied."""
-    global _copy
-    _copy = copy
     usual_open, usual_start = logging.FileHandler._open, logging.Handler.__init__
 
     def spare(handler: logging.Handler) -> None:
@@ -83,12 +82,9 @@ def has(copy: str, name: Path) -> bool:
 
 def is_past_a_wire(copy: str, name: Path) -> bool:
     """It goes from the top down, since a path through such a link would be a use."""
-    return any(is_wired(copy / it) for it in [*reversed(name.parents), name])
-
-
-def is_wired(path: str | Path) -> bool:
-    """Whether it is a link that is a placeholder. Those that have travelled have the time of their unpacking."""
-    return os.path.islink(path) and os.lstat(path).st_mtime == 0
+    way = (copy / it for it in [*reversed(name.parents), name])
+    # The links that have travelled have the time of their unpacking.
+    return any(os.path.islink(it) and os.lstat(it).st_mtime == 0 for it in way)
 
 
 def is_absent(path: str | Path) -> bool:
@@ -100,4 +96,4 @@ def is_absent(path: str | Path) -> bool:
 
 
 def is_inside(path: str) -> bool:
-    return bool(_copy) and os.path.abspath(path).startswith(f"{_copy}/")
+    return bool(top) and os.path.abspath(path).startswith(f"{top}/")

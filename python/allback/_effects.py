@@ -11,19 +11,31 @@ from collections.abc import Iterable, Iterator
 from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
 from typing import Any
 
-from . import _assignments, _known, _modules, _package_state, _reach, _seeds
+from . import _assignments, _code, _known, _modules, _package_state, _reach, _seeds, _unshipped
 from ._assignments import Use
 from ._parts import ABSENT, ATOMS
 from ._variables import Variables
 from .errors import AllbackError
 
 NAMED = FunctionType, BuiltinFunctionType, MethodType, type
+# Code with one of these words may fetch anything from a module that it holds, and a pickle may name any module.
+FETCHERS = _reach.LOOKUPS | {"vars", "__dict__", "attrgetter", "methodcaller", "getmembers"}
+PICKLERS = frozenset(["pickle", "cloudpickle", "dill", "joblib", "shelve"])
 
 
 def used_by_job(variables: Variables, words: set[str], given: Iterable[object]) -> set[str]:
     """The packages, for a job whose code has these `words` and whose arguments have what is `given`."""
     modules = {it.removeprefix("import ") for it in words if it.startswith("import ")}
     modules.update(_module_of(it, variables) for it in given)
+    if PICKLERS & {*map(_known.package, modules)} and words & {
+        "load",
+        "loads",
+        "Unpickler",
+        "open",
+    }:
+        modules |= _imports_of(it for _, it in _assignments.texts(variables.imports))
+    elif words & FETCHERS:
+        modules |= _imports_of(_unshipped.closure(modules & variables.modules.keys()).values())
     if words & {"import_module", "__import__", "eval", "exec"}:
         # It may choose any solver by a computed name. One of Python's own modules is spelt out.
         own = {it for it in [*sys.modules] if it.partition(".")[0] in sys.stdlib_module_names}
@@ -31,26 +43,14 @@ def used_by_job(variables: Variables, words: set[str], given: Iterable[object]) 
     return _packages(modules, variables)
 
 
+def may_be_used(variables: Variables) -> set[str]:
+    """All that the user's texts import. One that a job uses besides costs another clean import."""
+    modules = _imports_of(it for _, it in _assignments.texts(variables.imports))
+    return with_all_needs(_packages(modules, variables), variables)
+
+
 def with_all_needs(used: set[str], variables: Variables) -> set[str]:
     return _with_needs(used, variables) | _known.ALWAYS
-
-
-def runs_that_matter(variables: Variables, used: set[str]) -> list[_reach.Run]:
-    """To find what the client may have run is slow, and needless if it can have changed only what is compared."""
-    needed = _with_needs(used, variables)
-    if all(_known.is_known(it) or _reach.is_declared(it, variables) for it in needed):
-        names = {*_seeds.SETTERS, *(name for name, _ in _compiled_setters())}
-        named = [
-            _reach.way(use, module)[-1][1]
-            for module, text in _assignments.texts(variables.imports)
-            for name in names & _assignments.by_word(text).keys()
-            for use in _assignments.by_word(text)[name]
-        ]
-        is_plain = names.isdisjoint(_reach.unseen_words(variables.imports))
-        is_plain = is_plain and not _seeds.in_packages()
-        if is_plain and not (_seeds.seeded_by(named) or any(map(_hidden_state_of, named))):
-            return []
-    return _reach.since_imports(variables)
 
 
 def seeded_by(runs: list[_reach.Run], variables: Variables) -> list[str]:
@@ -78,7 +78,8 @@ def refuse_changes(
     needs = functools.cache(lambda it: _with_needs({it}, variables) if unknown else set())
     sent = {id(it.holder) for it in variables.all.values() if it.kind == "contents"}
     left = (it for it in runs if it.use not in carried)
-    for package, cause in _named(variables, [it for it in left if not _has_any(it, sent)]):
+    left = (it for it in left if sent.isdisjoint(id(part) for _, part in it.way))
+    for package, cause in _named(variables, [*left]):
         if package in used or unknown & needs(package):
             causes.setdefault(package, f"by {cause}")
     now = _package_state.here(sorted(used), variables.parts.own, sent)
@@ -96,12 +97,13 @@ def refuse_changes(
             f"this program may have changed what its job uses too: {listed}. State inside a "
             "package does not travel. So make all definitions and settings that tasks need at the "
             "top of a module, in the task, or in the `@allback.setup` of an `allback.Program`. "
+            "A top does not count after an edit without a reload, or if it reads what you have changed. "
             f"If no task needs the rest, say `__stays_behind__ = {[*own, *causes]}`"
         )
 
 
-def _has_any(run: _reach.Run, addresses: set[int]) -> bool:
-    return any(id(it) in addresses for _, it in run.way)
+def _imports_of(texts: Iterable[str | bytes]) -> set[str]:
+    return {it for text in texts for code in _code.of(text) for it in _code.imports_of(code, "")}
 
 
 def _named(variables: Variables, runs: list[_reach.Run]) -> Iterator[tuple[str, str]]:

@@ -1,19 +1,16 @@
 """The variables of the environment that a client has changed in ways that `_settings` does not see.
 
 Most may be secrets, as from a file `.env`, so only digests travel. A job fails on a worker where one differs, if it uses
-anything that may read the environment. Any other job, and one of a plan up to 7, fails only as its code reads that one.
+anything that may read the environment. Any other job, and one of a plan up to 7, fails only if it names that one.
 """
 
 import hashlib
 import os
 import re
-import shutil
-import sys
-from collections.abc import Collection, Iterator
+from collections.abc import Iterator
 from pathlib import Path
-from typing import Any, NoReturn
 
-from . import _assignments, _modules, _poison
+from . import _assignments, _copy, _modules, _poison
 
 # A module says so in its `__stays_behind__` to have its tasks read the worker's.
 NAME = "os.environ"
@@ -22,7 +19,8 @@ OF_TOOLS = re.compile(
     r"(ALLBACK|PYTEST|COV_CORE|COVERAGE|PYDEVD|JPY|KMP)_.*|(GIT_)?PAGER|CLICOLOR(_FORCE)?|FORCE_COLOR"
     r"|\w+_NUM_THREADS|TERM|MPLBACKEND|LC_CTYPE|PYTHONPATH"
 )
-SHELLS = "sh", "bash", "dash", "zsh"
+READ = re.compile(r"""(?:environ\.get\(|getenv\(|environ\[|(?=\S+ in \S*environ))["'](\w+)["']""")
+STARRED = re.compile(r"from (\w+)\S* import \*")
 EXPANDED = re.compile(r"\$\{?(\w+)")
 
 
@@ -44,16 +42,30 @@ def harmless(imports: _modules.Imports) -> dict[str, str]:
     return dict(sorted(found.items()))
 
 
-def changes(imports: _modules.Imports, texts: Iterator[str]) -> dict[str, bytes]:
-    """In a client: a digest of each that it has changed since its start.
+def passed_on_by_imports(imports: _modules.Imports, packages: set[str]) -> set[str]:
+    """In a client: those whose values the top of a module may give to one of these packages, which nothing shows later."""
+    wanted, reads = set[object](), list[tuple[set[str], str | bytes]]()
+    for module, text in (it for it in _assignments.texts(imports) if it[0] in imports.files):
+        tops, lines = [it for it in _assignments.uses(text) if it.is_at_top], text.splitlines()
+        giving = [it for it in tops if it.origin.partition(".")[0] in packages]
+        if giving or packages & {*STARRED.findall(os.fsdecode(text))}:
+            wanted.update([module], (it.last for it in tops), *(it.owners for it in giving))
+        staying = imports.stays_behind.get(module, ())
+        reads += (({*(it.owners or [module])} - {*staying}, lines[it.line - 1]) for it in tops)
+    names = (name for into, it in reads if into & wanted for name in READ.findall(os.fsdecode(it)))
+    return {it for it in names if not OF_TOOLS.fullmatch(it)}
+
+
+def changes(imports: _modules.Imports, more: set[str], texts: Iterator[str]) -> dict[str, bytes]:
+    """In a client: a digest of each that it has changed since its start, and of some `more`.
 
     Of one that is not among the job's `texts` only a byte travels, which fits one guess in 256.
     """
     first = _first(imports)
     changed = {it for it in {*first, *os.environ} if first.get(it) != os.environ.get(it)}
     names = (name for text in texts for name in (text, *EXPANDED.findall(text)))
-    named = changed.intersection(names) if changed else ()
-    return {name: _digest(name) if name in named else _hint(name) for name in changed}
+    named = more | (changed.intersection(names) if changed else set())
+    return {name: _digest(name) if name in named else _hint(name) for name in changed | more}
 
 
 def restore(harmless: dict[str, str], before_imports: dict[str, str]) -> None:
@@ -61,87 +73,21 @@ def restore(harmless: dict[str, str], before_imports: dict[str, str]) -> None:
     os.environ.update({k: v for k, v in harmless.items() if os.getenv(k) == before_imports.get(k)})
 
 
-def guard(
-    clients: dict[str, bytes],
-    others: Collection[str],
-    before_imports: dict[str, str],
-    may_read_any: bool,
-) -> None:
-    """In a job's process, after its imports. What those have set is right, though a path in it differs.
-
-    A plan up to 7 has the `others`: the commands that its client's `PATH` has made other programs.
-    """
-    # The worker gives each process its own.
-    clients = {name: digest for name, digest in clients.items() if name != "TMPDIR"}
-    data: dict[bytes, bytes] = os.environ._data  # type: ignore[attr-defined]
-    differing = {
-        name: data.get(os.fsencode(name))
-        for name, digest in clients.items()
-        if digest not in (_digest(name), _hint(name))
-        and os.environ.get(name) == before_imports.get(name)
-    }
-    for name, digest in sorted(clients.items()) if may_read_any else ():
-        is_imports_path = name not in differing and "/" in os.environ.get(name, "")
-        if not (
-            digest in (_digest(name), _hint(name)) or is_imports_path or OF_TOOLS.fullmatch(name)
-        ):
-            _refuse(name)
-    # One that goes through the whole environment asks for these very objects, and may need none of them.
-    listed = {name: os.fsdecode(os.fsencode(name)) for name in differing}
-
-    def is_workers(name: str) -> bool:
-        return name in differing and data.get(os.fsencode(name)) == differing[name]
-
-    class Guarded(os._Environ):  # type: ignore[type-arg]
-        def __iter__(self) -> Iterator[str]:
-            return (listed.get(name, name) for name in super().__iter__())
-
-        def __getitem__(self, name: str) -> Any:
-            if is_workers(name) and _is_users_read(name, name is listed[name], others):
-                _refuse(name)
-            return super().__getitem__(name)
-
-    def audit(event: str, args: tuple[Any, ...]) -> None:
-        if event == "subprocess.Popen" or event == "os.system":
-            program, words, _, given = args if args[1:] else ("sh", args, None, None)
-            for name in filter(is_workers, _read_by(os.fsdecode(program), words, others)):
-                if given is None or given.get(listed[name]) == before_imports.get(name):
-                    _refuse(name)
-
-    if differing:
-        os.environ.__class__ = Guarded
-    # A hook slows each call of `id`.
-    if any(clients[name][1:] or (name == "PATH" and others) for name in differing):
-        sys.addaudithook(audit)
-
-
-def _is_users_read(name: str, is_listed: bool, others: Collection[str]) -> bool:
-    """A package may read what it has set for itself in the client."""
-    frame: Any = sys._getframe(2)
-    while frame.f_back and frame.f_code in (os._Environ.get.__code__, os.path.expandvars.__code__):
-        frame = frame.f_back
-    if frame.f_code is shutil.which.__code__:
-        return os.fsdecode(frame.f_locals["cmd"]) in others
-    caller = _modules.users_caller(frame)
-    # Python has only one object for each single letter.
-    return caller is not None and (
-        not is_listed or (len(name) == 1 and name in caller.f_code.co_consts)
-    )
-
-
-def _read_by(program: str, words: Any, others: Collection[str]) -> list[str]:
-    """The variables on which a command is seen to depend."""
-    text = " ".join(map(os.fsdecode, words)) if os.path.basename(program) in SHELLS else ""
-    is_other = any(it in others for it in (program, *re.findall(r"[\w./+-]+", text)))
-    return EXPANDED.findall(text) + ["PATH"] * is_other
-
-
-def _refuse(name: str) -> NoReturn:
-    _poison.fail(
-        f"the client has changed `os.environ[{name!r}]`, and this worker's differs. Set it at the "
-        "top of a module or in the `@allback.setup` of an `allback.Program`. If no task needs it, "
-        f"say `__stays_behind__ = {[NAME]}`"
-    )
+def guard(clients: dict[str, bytes], before_imports: dict[str, str], may_read_any: bool) -> None:
+    """In a job's process, after its imports."""
+    for name, digest in sorted(clients.items()):
+        is_wanted = digest[1:] or (may_read_any and not OF_TOOLS.fullmatch(name))
+        # An import may add its folder to a list of the worker's own, such as `PATH`.
+        before, now = before_imports.get(name), os.getenv(name)
+        is_extended = before and now and before != now and before in now
+        # The worker gives each process a temporary folder of its own.
+        is_right = digest in (_digest(name), _hint(name)) or is_extended or name == "TMPDIR"
+        if is_wanted and not is_right:
+            _poison.fail(
+                f"the client has changed `os.environ[{name!r}]` or an import reads it, and this worker's "
+                "differs. Set it at the top of a module or in the `@allback.setup` of an "
+                f"`allback.Program`. If no task needs it, say `__stays_behind__ = {[NAME]}`"
+            )
 
 
 def _first(imports: _modules.Imports) -> dict[str, str]:
@@ -154,7 +100,9 @@ def _first(imports: _modules.Imports) -> dict[str, str]:
 
 def _digest(name: str) -> bytes:
     """It is too short to tell a password from the many others that have it."""
-    return hashlib.sha256(ascii([name, os.environ.get(name)]).encode()).digest()[:4]
+    value = os.environ.get(name)
+    value = value and value.replace(_copy.top, "")
+    return hashlib.sha256(ascii([name, value]).encode()).digest()[:4]
 
 
 def _hint(name: str) -> bytes:

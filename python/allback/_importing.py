@@ -6,6 +6,7 @@ import importlib
 import importlib.util
 import os
 import sys
+import traceback
 from collections.abc import Collection
 from contextlib import suppress
 from typing import NamedTuple
@@ -59,9 +60,16 @@ class Lacking(NamedTuple):
     installed: Collection[str]
 
     def find_spec(self, name: str, path: object = None, target: object = None) -> None:
-        is_users = name in self.installed and _modules.users_caller(sys._getframe(1))
-        if name in self.names or is_users:
+        if name in self.names or (name in self.installed and _is_users_import()):
             _poison.fail(f"the job imports {name}, which the client has and this worker lacks")
+
+
+def _is_users_import() -> bool:
+    for frame, _ in traceback.walk_stack(sys._getframe(2)):
+        name, file = frame.f_globals.get("__name__"), frame.f_globals.get("__file__")
+        if str(name).partition(".")[0] not in ("importlib", "_frozen_importlib", "allback"):
+            return name == "__main__" or bool(file and not _packages.is_installed(file))
+    return False
 
 
 def order_path(imports: _modules.Imports, copy: str) -> None:

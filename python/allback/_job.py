@@ -189,9 +189,8 @@ def _load_clients(copy: str, launch: Launch, secret: bytes) -> None:
     sys.meta_path.append(_importing.Lacking(plan.found, plan.late.installed if plan.late else ()))
     _settings.restore(plan.settings or [])
     _environment.restore(plan.harmless or {}, environment)
-    _environment.guard(
-        plan.environment or {}, {*plan.other_commands}, environment, plan.may_read_environment
-    )
+    may_read_any = plan.may_read_environment or bool(plan.other_commands)
+    _environment.guard(plan.environment or {}, environment, may_read_any)
     spelling.apply_to_arguments(plan.size)
     _earlier.guard_unlisted_folders(copy)
     _prepare_for_children(plan.imports.script)
@@ -234,9 +233,9 @@ def _prepare_for_children(script: str) -> None:
 
 def _enter(copy: str, folder: str, path: list[str]) -> None:
     os.chdir(copy + folder)
-    _paths.enter(copy)
+    _copy.top = copy
     _read_only.refuse_writes(copy)
-    _copy.divert_logs(copy, lambda: _modules.is_loading)
+    _copy.divert_logs(lambda: _modules.is_loading)
     # An interpreter that a task starts must not find the originals first.
     if originals := os.environ.get("PYTHONPATH"):
         os.environ["PYTHONPATH"] = os.pathsep.join([*(copy + it for it in path), originals])

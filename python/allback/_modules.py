@@ -19,7 +19,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from importlib.machinery import ModuleSpec, NamespaceLoader, PathFinder, SourceFileLoader
 from pathlib import Path
-from types import CodeType, FrameType, FunctionType, ModuleType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 from . import _copy, _poison
@@ -39,8 +39,6 @@ name_of_file: dict[str, str] | None = None
 _script: tuple[ModuleType, str] | None = None
 # The name of a script in a child that `multiprocessing` has started anew. It travels as a notebook does.
 SPAWNED_MAIN = "__mp_main__"
-# The modules through which code imports, or reads the environment.
-GO_BETWEENS = "importlib", "_frozen_importlib", "os", "collections", "allback"
 # What Python and its prompts keep in `builtins`, besides functions and classes.
 OF_PROMPTS = frozenset(
     """None True False Ellipsis NotImplemented _ copyright credits license exit quit help display
@@ -122,7 +120,8 @@ class Imports:
         finder.install()
         for name, file in self.typed_in.items():
             module = sys.modules[name] = ModuleType(name)
-            vars(module).update({"__file__": finder.copy + _real(file)} if file else {})
+            if file:
+                module.__file__ = finder.copy + _real(file) if os.path.isabs(file) else file
             vars(module)["__builtins__"] = vars(sys.modules["builtins"])
             if name == SPAWNED_MAIN:
                 sys.modules["__main__"] = module
@@ -164,7 +163,8 @@ class Finder:
         else:
             # A script may put its project on the path, and this machine may have other texts there.
             given = (it for it in (sys.path if path is None else path) if isinstance(it, str))
-            spec = PathFinder.find_spec(name, [it for at in given for it in self._with_copy(at)])
+            places = [it for at in given for it in _with_copy(self.copy, self.origin, at)]
+            spec = PathFinder.find_spec(name, places)
             if name in self.elsewhere and not (spec and spec.origin):
                 spec = importlib.util.spec_from_file_location(
                     name, self.copy + self.elsewhere[name]
@@ -175,9 +175,6 @@ class Finder:
             if spec and spec.origin and is_source and not is_installed(spec.origin):
                 spec.loader = _Loader(name, spec.origin)
         return spec
-
-    def _with_copy(self, place: str) -> list[str]:
-        return _with_copy(self.copy, self.origin, place) if self.copy else [place]
 
 
 class _Loader(SourceFileLoader):
@@ -333,15 +330,6 @@ def after_import(is_wanted: Callable[[str], bool], act: Callable[[str], None]) -
     sys.meta_path.insert(0, Watcher)
 
 
-def users_caller(frame: FrameType) -> FrameType | None:
-    """The first frame from this one on that does more than pass a call on, if that has the user's code."""
-    for caller, _ in traceback.walk_stack(frame):
-        name, file = caller.f_globals.get("__name__"), caller.f_globals.get("__file__")
-        if str(name).partition(".")[0] not in GO_BETWEENS:
-            return caller if name == "__main__" or (file and not is_installed(file)) else None
-    return None
-
-
 def load(modules: list[str], finder: Finder) -> str:
     """Imports modules that are given by name or path. Gives the first, which stands for a client's `__main__`."""
     names = []
@@ -432,6 +420,7 @@ def _name_of_script(file: str) -> str:
 
 @functools.cache
 def _with_copy(copy: str, origin: str, place: str) -> list[str]:
+    # Without a copy, each place starts with it.
     if os.path.isabs(place) and not place.startswith(copy):
         for path in map(Path, (os.path.normpath(place), os.path.realpath(place))):
             with suppress(ValueError):

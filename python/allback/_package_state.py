@@ -30,6 +30,7 @@ from types import (
 from typing import Any
 
 from . import _known, _modules
+from ._packages import is_installed
 from ._parts import ATOMS, CACHE
 
 # By package, and then by the name of a variable or of a class's attribute.
@@ -218,7 +219,11 @@ class Survey:
             pairs += (
                 []
                 if is_space
-                else (pair for pair in self._named(it, it) if not _is_foreign(pair[0]))
+                else (
+                    pair
+                    for pair in self._named(it, it)
+                    if not _is_foreign(pair[0]) or _is_users(pair[0])
+                )
             )
         elif issubclass(cls, set | frozenset):
             members = [*(set if issubclass(cls, set) else frozenset).__iter__(it)]
@@ -296,6 +301,12 @@ def _is_foreign(it: Any) -> bool:
     return (
         issubclass(type(it), type) and _known.package(str(it.__module__)) not in _known.WITH_CLASSES
     )
+
+
+def _is_users(cls: type) -> bool:
+    """No import repeats what a cell or a main block has registered for it."""
+    file = getattr(sys.modules.get(cls.__module__), "__file__", None)
+    return cls.__module__ == "__main__" or (type(file) is str and not is_installed(file))
 
 
 def _is_of_the_process(cls: type) -> bool:

@@ -1,7 +1,6 @@
 """Installed packages. They do not travel, so a job's workers must have the client's versions."""
 
 import base64
-import csv
 import functools
 import hashlib
 import os
@@ -18,6 +17,7 @@ _FOLDERS = tuple(f"{it}/" for it in [*_PYTHONS, os.path.dirname(__file__)])
 _NAMES = frozenset(["site-packages", "dist-packages", "lib-dynload"])
 # An editor brings its debugger along in a folder of its own. Each has one of these in it.
 _DEBUGGERS = {"debugpy": "_vendored", "pydev": "pydevd.py"}
+BUILD = " with the code "
 # The folders of commands such as `pytest`, which Python puts first on the path of what they run.
 COMMANDS = [
     os.path.realpath(sysconfig.get_path("scripts", it))
@@ -47,13 +47,20 @@ def own_libraries() -> list[str]:
 
 def versions() -> dict[str, str]:
     """That of each package on this process's path."""
-    return {name: version for name, (version, _) in _distributions(sys.path).items()}
+    found = _distributions(sys.path).items()
+    # One's own is often installed anew under one version. To read the record of every package would be slow.
+    own = {
+        name for name, (_, it) in found if name in sys.modules or (it / "direct_url.json").exists()
+    }
+    return {name: version + (_build(it) if name in own else "") for name, (version, it) in found}
 
 
 def differences(clients: dict[str, str]) -> dict[str, str]:
     """By its name, what is wrong with each module of which the client has another version."""
     wrong = {}
     for name, (version, folder) in _distributions(sys.path).items():
+        if BUILD in clients.get(name, ""):
+            version += _build(folder) or BUILD + clients[name].partition(BUILD)[2]
         if clients.get(name, version) != version:
             why = f"the job needs {name} {clients[name]}, and this worker has {name} {version}"
             for file, *_ in _record(folder):
@@ -70,6 +77,13 @@ def digest(module: str) -> str:
     files = [it for place in getattr(top, "__path__", ()) for it in Path(place).rglob("*.py")]
     texts = (it.read_bytes() for it in sorted(files) or [Path(top.__file__ or "")] if it.is_file())
     return hashlib.sha256(b"\0".join(texts)).hexdigest()[:16]
+
+
+def _build(folder: Path) -> str:
+    """What follows the version of a package without compiled files. Any other differs between platforms."""
+    rows = [it[:2] for it in _record(folder) if it[0].endswith((".py", ".so")) and it[0][0] != "."]
+    is_plain = rows and not any(file.endswith(".so") for file, _ in rows)
+    return BUILD + hashlib.sha256(repr(sorted(rows)).encode()).hexdigest()[:8] if is_plain else ""
 
 
 def _distributions(places: Iterable[str | Path]) -> dict[str, tuple[str, Path]]:
@@ -106,4 +120,6 @@ def _is_edited(file: Path, recorded: str) -> bool:
 
 def _record(folder: Path) -> Iterator[list[str]]:
     with suppress(OSError), open(folder / "RECORD", errors="replace") as file:
-        yield from (row for row in csv.reader(file) if len(row) > 1)
+        # Not by `csv`, whose limit on a field the user may have lowered.
+        rows = (line.replace('"', "").rsplit(",", 2) for line in file)
+        yield from (row for row in rows if len(row) > 1)

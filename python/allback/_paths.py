@@ -25,9 +25,7 @@ IN_A_COPY = re.compile(r"(?:(?! /).)*?/allback-program-(?:[0-9a-f]{24}|\w{6})/fi
 # The files that name the folder of a `--program`. With the second, an earlier release has put that at the copy's top.
 FOLDER, ORIGIN = ".allback-folder", ".allback-origin"
 
-# In a job's process: its copy, the paths in the first task's arguments that are spelt otherwise here, and the size
-# of those arguments.
-_own = ""
+# In a job's process: the paths in the first task's arguments that are spelt otherwise here, and those arguments' size.
 _respelt: dict[str, str] = {}
 size_to_respell = -1
 
@@ -37,11 +35,6 @@ def absolute(it: object) -> str | None:
     text = str(it) if type(it) is PosixPath else it
     is_path = type(text) is str and text[:1] == "/" and 1 < len(text) < 4096 and "\0" not in text
     return text if is_path and type(text) is str else None
-
-
-def enter(copy: str) -> None:
-    global _own
-    _own = copy
 
 
 def folder_of(copy: str) -> str | None:
@@ -58,18 +51,18 @@ def adopt(text: str) -> str:
         return text
     path = found[1]
     folder = os.path.dirname(path).rstrip("/")
-    if not _own or _copy.is_inside(path):
+    if not _copy.top or _copy.is_inside(path):
         return path if os.path.lexists(path) or os.path.lexists(folder) else text
     # A task may have submitted this job, and its copy is then the client's folder.
     if _has_travelled(text):
         return text
     # A project may have been moved before a retry. Unless its folder is known, only the earlier copy has its files.
     is_gone = not os.path.exists(other := text.removesuffix(path))
-    old, new = folder_of(other), folder_of(_own)
+    old, new = folder_of(other), folder_of(_copy.top)
     if new and old is not None and f"{path}/".startswith(f"{old}/"):
         folder = os.path.dirname(path := new + path.removeprefix(old))
     is_listed = not path or _is_listed(path) or _is_listed(folder)
-    return _own + path if _has_travelled(path) or (is_gone and is_listed) else text
+    return _copy.top + path if _has_travelled(path) or (is_gone and is_listed) else text
 
 
 def respell(text: str) -> str:
@@ -77,7 +70,7 @@ def respell(text: str) -> str:
 
 
 def names_another_copy(data: bytes) -> bool:
-    return bool(_own) and data.count(MARK) != data.count(os.fsencode(_own.split("/")[-2]))
+    return bool(_copy.top) and data.count(MARK) != data.count(os.fsencode(_copy.top.split("/")[-2]))
 
 
 class Spelling:
@@ -115,22 +108,22 @@ class Spelling:
 
     def _of(self, path: str) -> str:
         if path in self._compared:
-            return _own + path
+            return _copy.top + path
         # It may be for output. And tasks pass it on, so it must not depend on what this machine has.
         if path in self._given:
             return adopt(path)
         is_input = path in self._imported and _has_content(path)
         is_lacking = _has_travelled(path) and not os.path.lexists(path)
-        return _own + path if is_input or is_lacking else adopt(path)
+        return _copy.top + path if is_input or is_lacking else adopt(path)
 
 
 def make_equal() -> None:
     """Before a client's modules are imported: has a `Path` in the copy compare and hash as the client's does."""
-    start, usual_hash = f"{_own}/", PurePath.__hash__
+    start, usual_hash = f"{_copy.top}/", PurePath.__hash__
 
     def clients(it: Any) -> Any:
         is_inside = isinstance(it, PurePath) and str(it).startswith(start)
-        return PurePath(str(it)[len(_own) :]) if is_inside else it
+        return PurePath(str(it)[len(_copy.top) :]) if is_inside else it
 
     def comparing(usual: Callable[..., Any]) -> Callable[..., Any]:
         return lambda self, other: usual(clients(self), clients(other))
@@ -141,7 +134,7 @@ def make_equal() -> None:
             if clients(self) is self:
                 base = clients(base)
             elif base.root and clients(base) is base and clients(self).is_relative_to(base):
-                base = PurePath(f"{_own}{base}")
+                base = PurePath(f"{_copy.top}{base}")
             return usual(self, base, **options)
 
         return relate
@@ -165,18 +158,20 @@ def _name(path: str) -> Path:
 
 
 def _has_travelled(path: str) -> bool:
-    return bool(_name(path).parts) and _copy.has(_own, _name(path))
+    return bool(_name(path).parts) and _copy.has(_copy.top, _name(path))
 
 
 def _is_listed(path: str) -> bool:
     """Whether the copy has it, or a placeholder for it."""
     name = _name(path)
-    return bool(name.parts) and (_copy.is_past_a_wire(_own, name) or os.path.lexists(_own / name))
+    return bool(name.parts) and (
+        _copy.is_past_a_wire(_copy.top, name) or os.path.lexists(_copy.top / name)
+    )
 
 
 def _has_content(path: str) -> bool:
     """What is missing, or an empty folder, can only be for output."""
     with suppress(OSError):
         if _has_travelled(path):
-            return bool(os.listdir(_own + path))
+            return bool(os.listdir(_copy.top + path))
     return _is_listed(path)

@@ -8,12 +8,13 @@ import inspect
 import os
 import re
 import sys
+import time
 import traceback
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from types import FunctionType, MethodType, ModuleType
-from typing import Any, NamedTuple
+from typing import Any, ClassVar, NamedTuple
 
 from . import _assignments, _code, _known, _modules
 from ._assignments import Use
@@ -39,7 +40,7 @@ class Run(NamedTuple):
         return f"`{self.use}` in line {self.use.line} of {self.module}"
 
 
-def since_imports(variables: Variables) -> list[Run]:
+def since_imports(variables: Variables, clean: dict[str, bytes]) -> list[Run]:
     """It errs on the side of too much: it follows names, and knows of no condition."""
     imports, owned = variables.imports, dict[str, list[tuple[Use, str]]]()
     texts = [*_assignments.texts(imports)]
@@ -47,13 +48,17 @@ def since_imports(variables: Variables) -> list[Run]:
         # A prompt or a pipe has left no text.
         texts.append(("__main__", "exec()"))
     at_import, roots = list[tuple[Use, str]](), list[tuple[Use, str]]()
+    changed = [variables.all[k] for k, it in variables.digests.items() if clean.get(k, it) != it]
     for module, text in texts:
         if is_installed(imports.typed_in.get(module) or "/"):
             continue
+        # A worker's import has the file as it is now, and other modules' variables as theirs have left them.
+        inputs = {it.path for it in changed if module not in (it.module, imports.script)}
+        read = (it.last for it in _assignments.uses(text) if it.is_at_top)
+        is_alike = inputs.isdisjoint(read) and _has_its_file(module, imports.files.get(module))
         for use in _assignments.uses(text):
             if use.is_at_top or not use.owners:
-                is_repeated = use.is_at_top and module in imports.files
-                (at_import if is_repeated else roots).append((use, module))
+                (at_import if use.is_at_top and is_alike else roots).append((use, module))
             # What a statement at the top has called is over, and is no part of the variable that it fills.
             if not use.is_at_top or use.kind in ("read", "given"):
                 for owner in use.owners:
@@ -132,6 +137,25 @@ def _looked_up(runs: list[Run], variables: Variables) -> set[str]:
     holders = {id(it.way[-1][1]) for it in runs if (it.module, it.use.line) in lines}
     modules.update(name for name, it in variables.modules.items() if id(it) in holders)
     return {name for it in modules for name in [*_modules.variables(sys.modules[it])]}
+
+
+def _has_its_file(module: str, file: object) -> bool:
+    """Whether it has one, which has not been edited since its import."""
+    loaded_at = _Clock.times.get(module, _Clock.times[""])
+    return type(file) is str and not loaded_at < os.stat(file).st_mtime_ns < time.time_ns()
+
+
+class _Clock:
+    """When each module was last looked for, as by a reload. Those that came before this package have its time."""
+
+    times: ClassVar = {"": time.time_ns()}
+
+    @staticmethod
+    def find_spec(name: str, path: object = None, target: object = None) -> None:
+        _Clock.times[name] = time.time_ns()
+
+
+sys.meta_path.insert(0, _Clock)
 
 
 def _is_own_function(it: object, variables: Variables) -> bool:

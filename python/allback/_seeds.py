@@ -85,7 +85,7 @@ def check_draws() -> None:
         if GENERATORS[module](sys.modules[module]) != state:
             _poison.fail(
                 f"the client's `{module}.seed` cannot travel, since every process would draw the "
-                "same numbers. Your code or a package that it uses may have made that call. Make it "
+                "same numbers. Your code or a package has made that call, or has drawn since. Make it "
                 "in the task. If any numbers will do, say "
                 f"`__stays_behind__ = {[module]}`"
             )

@@ -216,7 +216,8 @@ class State:
         unsteady = {key: _why_unsteady(here, cause) for key, cause in causes.items()}
         texts = here.digester.texts_in_copy
         # Such a folder is given to a task for its output more often than it is compared.
-        beside_code = {str(it) for file in here.files() for it in PosixPath(file).parents}
+        files = (it for it in here.imports.files.values() if isinstance(it, str))
+        beside_code = {str(it) for file in files for it in PosixPath(file).parents}
         changed = [*self.clean] if self.sent is None else self.sent
         imported = texts(changed).union(*(here.paths_in_copy(key) for key in changed))
         spelling = _paths.Spelling(paths, imported, texts(self.reached) - beside_code)

@@ -24,7 +24,7 @@ from ._variables import Variables
 from .errors import AllbackError
 
 # The steps to a digest, which cannot be put in place. Only plans up to 7 have the first.
-COMPARED = "effect", "seed"
+COMPARED = "effect", "seed", "drawn"
 
 
 class Setting(NamedTuple):
@@ -42,7 +42,8 @@ class Setting(NamedTuple):
             now = ABSENT
             with suppress(AttributeError, LookupError):
                 now = _take(holder, last)
-            if repr(now) != repr(self.value):
+            # A generator that is as in the clean import has been seeded by that, and the client has drawn since.
+            if (repr(now) == repr(self.value)) == (last[0] == "drawn"):
                 _put(holder, last, self.value)
         except Exception as error:
             name = _assignments.shown(self.module, way if last[0] in COMPARED else self.steps)
@@ -66,10 +67,10 @@ def _of_warnings(warnings: Any) -> list[tuple[Any, ...]] | None:
     return filters if any(it[0] == "error" for it in filters) else None
 
 
-def _set_warnings(warnings: Any, filters: list[tuple[Any, ...]]) -> None:
+def _set_warnings(warnings: Any, filters: list[tuple[Any, ...]] | None) -> None:
     of_packages = [it for it in warnings.filters if it[2].__module__ != "builtins"]
     warnings.resetwarnings()
-    warnings.filters[:] = [*of_packages, *filters]
+    warnings.filters[:] = [*of_packages, *(filters or ())]
 
 
 def _of_locale(locale: Any) -> dict[int, str] | None:
@@ -99,7 +100,7 @@ def _of_gmpy(gmpy: Any) -> dict[str, Any] | None:
     } or None
 
 
-# How to get and how to set what no assignment shows. None stands for what need not travel.
+# How to get and how to set what no assignment shows. None stands for the default.
 KNOWN: dict[str, tuple[Callable[[Any], Any], Callable[[Any, Any], object]]] = {
     "_locale.names": (_of_locale, lambda it, names: [*map(it.setlocale, names, names.values())]),
     "csv.limit": (lambda it: it.field_size_limit(), lambda it, n: it.field_size_limit(n)),
@@ -260,8 +261,6 @@ def _known() -> Iterator[Setting]:
         # It may be a module of the user's, or another version.
         with suppress(Exception):
             value = (ask := partial(get, sys.modules[module]))()
-            if value is None:
-                continue
             # Another thread that has set nothing must not undo what a module's top has set.
             if is_main or module not in OF_THREADS or value != contextvars.Context().run(ask):
                 yield Setting(module, (("known", name),), value)
@@ -277,7 +276,7 @@ def _take(holder: Any, step: Step) -> Any:
             return holder.get_param(name)
         case "effect", _:
             return _earlier.effect_of(holder)
-        case "seed", module:
+        case "seed" | "drawn", module:
             return _seeds.digest(module)
     return holder[step[1]]
 
@@ -286,6 +285,8 @@ def _put(holder: Any, step: Step, value: Any) -> None:
     match step:
         case ".", name:
             setattr(holder, name, value)
+        case "known", name if value is None and name not in ("warnings.errors", "socket.timeout"):
+            raise AllbackError("an import has changed it, and the client has undone that")
         case "known", name:
             KNOWN[name][1](holder, value)
         case "z3", name:
@@ -295,7 +296,7 @@ def _put(holder: Any, step: Step, value: Any) -> None:
                 "make that call at the top of a module, or in the task. If no task needs it, "
                 "name it in `__stays_behind__`"
             )
-        case "seed", module:
+        case "seed" | "drawn", module:
             _seeds.forbid_draws(module)
         case _, key:
             holder[key] = value

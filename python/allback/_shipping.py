@@ -12,9 +12,10 @@ import sys
 import zipfile
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
+from functools import partial
 from itertools import chain
 from pathlib import Path
-from types import FunctionType, ModuleType
+from types import FunctionType
 from typing import TYPE_CHECKING, NamedTuple
 
 from . import (
@@ -34,6 +35,8 @@ from . import (
     _packages,
     _paths,
     _pickling,
+    _reach,
+    _seeds,
     _settings,
     _unshipped,
 )
@@ -50,7 +53,6 @@ if TYPE_CHECKING:
 # Among the flags of a zip file's member.
 ENCRYPTED = 1
 CALLED = FunctionType, CACHE, Task
-CODE = *CALLED, type, ModuleType
 # Code with one of these words may depend on the command line.
 READS_ARGUMENTS = frozenset(["argv", "parse_args", "parse_known_args", "parse_intermixed_args"])
 
@@ -105,10 +107,9 @@ def gather(
         program.lay_over(os.path.join(folder, ""), start)
 
     files = program.digest(True)
-    clean, packages = _clean.of(
-        imports, files, (program, start), used=lambda: _likely_used(imports, task, given)
-    )
     variables = Variables(imports)
+    guess = partial(_effects.may_be_used, variables)
+    clean, packages, generators = _clean.of(imports, files, (program, start), used=guess)
     variables.digest(clean)
     # A notebook or a script's main block may hold anything, so only what the job's code names is taken.
     whole = {*imports.files, *imports.hand_made} - {imports.script}
@@ -128,8 +129,16 @@ def gather(
     _add(program, late.files.values())
     found = sorted(filter(_can_be_imported, variables.imported))
     used = _effects.used_by_job(variables, words, arguments.named)
-    runs = _effects.runs_that_matter(variables, used)
-    settings, carried = _settings.here(variables, words, _effects.seeded_by(runs, variables))
+    runs = _reach.since_imports(variables, clean)
+    keepers = used - sys.stdlib_module_names - _known.OF_THE_PROCESS
+    is_checked = not _reach.is_declared(_environment.NAME, variables)
+    passed_on = _environment.passed_on_by_imports(imports, keepers if is_checked else set())
+    seeded = _effects.seeded_by(runs, variables)
+    settings, carried = _settings.here(variables, words - passed_on, seeded)
+    for module, digest in generators.items():
+        is_drawn = module in sys.modules and _seeds.digest(module) != digest
+        if is_drawn and not _reach.is_declared(module, variables):
+            settings.append(_settings.Setting(module, (("drawn", module),), digest))
 
     def clean_packages() -> Iterator[_package_state.Digests]:
         yield packages
@@ -153,7 +162,7 @@ def gather(
         *_outside(imports, words),
     ]
     sent = {it.steps[-1][1] for it in settings if it.module == "os"}
-    harmless = _environment.harmless(imports)
+    harmless = {k: v for k, v in _environment.harmless(imports).items() if k not in passed_on}
     identity += [*_settings.chosen(settings), *(it for it in harmless.items() if it[0] not in sent)]
 
     launch = _job.Launch(
@@ -167,6 +176,7 @@ def gather(
     variables.digest_flags()
     state = State.of(variables, clean, reached, words, used, given and given.texts)
     versions, values = _packages.versions(), (variables.all[key].value for key in reached)
+    named = chain(words, arguments.texts, _lookups.texts_in(values))
     plan = _job.Plan(
         imports,
         state,
@@ -178,7 +188,7 @@ def gather(
         sorted(arguments.absolute_paths),
         late,
         settings,
-        _environment.changes(imports, chain(words, arguments.texts, _lookups.texts_in(values))),
+        _environment.changes(imports, passed_on, named),
         arguments.size,
         (),
         _cloudpickling.tracked(),
@@ -190,18 +200,6 @@ def gather(
     program.add_file(_job.CLIENTS_KEYS, b"")
     program.add_file(_job.PLAN, pickle.dumps(plan))
     return program, hashlib.sha256(repr(identity).encode()).digest()
-
-
-def _likely_used(imports: Imports, task: Task[...], given: Arguments | None) -> set[str]:
-    """A guess at a job's packages, from before its clean import. One that it lacks costs another import."""
-    variables, named = Variables(imports), given.named if given else []
-    roots = [key for it in [task, *named] for key in variables.keys_of(it)]
-    variables.digest_what_is_named(roots, set())
-    code = (key for key, it in variables.all.items() if issubclass(type(it.value), CODE))
-    variables.digest(code)
-    reached = variables.reach(roots)
-    words = set[str]().union(*(it.words for it in reached.values()))
-    return _effects.with_all_needs(_effects.used_by_job(variables, words, named), variables)
 
 
 def _may_be_given(variables: Variables) -> list[object]:

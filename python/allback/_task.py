@@ -261,6 +261,7 @@ class Task(Generic[P]):
         return MODULE_MARK + f"{self._type[1]}:{self._module}".encode() + MODULE_MARK
 
     def _encode(self, args: tuple[Any, ...], kwargs: dict[str, Any], proof: bytes) -> Call:
+        """`proof` is as in `_unshipped`."""
         arguments, tables = _pickling.dumps((args, kwargs))
         return self._type, arguments + (proof or self._origin), tables, self._options
 
@@ -281,11 +282,6 @@ class Task(Generic[P]):
         with suppress(TypeError, ValueError):
             shape = _shapes.of(self.function)
         return self.name, f"{_number(f'{self.version} {shape}'):x}"
-
-
-def call(task: Task[...], args: tuple[Any, ...], kwargs: dict[str, Any], proof: bytes) -> Call:
-    """`proof` is as in `_unshipped`."""
-    return checked(task)._encode(args, kwargs, proof)
 
 
 def checked(task: Task[P]) -> Task[P]:

@@ -178,10 +178,6 @@ class Variables:
         flags = (it for it in plain if it.value is None or type(it.value) is bool)
         self.digest(it.key for it in flags if not it.path.startswith("__"))
 
-    def files(self) -> list[str]:
-        """Those of the user's modules."""
-        return [it for it in self.imports.files.values() if isinstance(it, str)]
-
     def paths_in_copy(self, key: str) -> set[str]:
         return self._mentions.get(key, Mentions()).paths
 

@@ -1,0 +1,157 @@
+"""A worker's import does what its client's did, or the job is refused."""
+
+# ruff: noqa: F811
+
+import pytest
+from test_right_code import bare, output, put, task  # noqa: F401
+from test_same_when_shipped import join_env
+from test_scripts import run
+
+import allback
+
+MAIN = """import allback, importlib, os, pickle, rules
+@allback.task
+def solve(cx): return {1}
+if __name__ == "__main__":
+    client = allback.Client()
+    {0}
+    try: found = client.run(solve).results
+    except allback.AllbackError as error: print(error)
+    else: print(found == [solve(None)])
+"""
+THEORY = """
+import z3
+n, step = z3.Int("n"), z3.RecFunction("step", z3.IntSort(), z3.IntSort())
+def define(by): z3.RecAddDefinition(step, n, n + by)
+def ask():
+    solver = z3.Solver(); solver.add(step(z3.IntVal(0)) != 5); return str(solver.check())
+class Problem:
+    def ask(self): return ask()
+"""
+LATE = "import theory; rules.ask = theory.ask"
+EDIT = "os.system('sed -i s/BY=5/BY=50/ rules.py')"
+Z3, DRAWS = "say `__stays_behind__ = ['z3']`", "import random\nrandom.seed(1)"
+
+# `rules.py`, any `theory.py`, what the client does, what it and a task ask, and what the client prints.
+CASES = {
+    "an edit": (f"{THEORY}BY=5; define(BY)", "", EDIT, "rules.ask()", Z3),
+    "an edit that is reloaded": (
+        "import z3\nBY=5; N = z3.IntVal(BY)",
+        "",
+        f"{EDIT}; importlib.reload(rules)",
+        "str(rules.N)",
+        "True",
+    ),
+    "a variable before an import": (
+        "STEP = 1",
+        f"import rules{THEORY}define(rules.STEP)",
+        f"rules.STEP = 5; {LATE}",
+        "rules.ask()",
+        Z3,
+    ),
+    "the environment before an import": (
+        "",
+        f"import os{THEORY}define(int(os.environ.get('LATE', 1)))",
+        f"os.environ['LATE'] = '5'; {LATE}",
+        "rules.ask()",
+        "`os.environ['LATE']`",
+    ),
+    "an environment that the worker lacks": (
+        f"import os{THEORY}define(int(os.getenv('STEP', 1)))",
+        "",
+        "",
+        "rules.ask()",
+        "`os.environ['STEP']`",
+    ),
+    "that environment, through another module": (
+        f"from theory import STEP{THEORY}define(STEP)",
+        "import os\nSTEP = int(os.environ.get('STEP', 1))",
+        "",
+        "rules.ask()",
+        "`os.environ['STEP']`",
+    ),
+    "that environment, for the client alone": (
+        f"import os{THEORY}define(5)\nSHOWN = os.getenv('STEP')",
+        "",
+        "",
+        "rules.ask()",
+        "True",
+    ),
+    "a default path": (
+        "import os\nos.environ.setdefault('LIBRARY', '/v8')",
+        "",
+        "os.environ.update(dict.fromkeys(['library'.upper()], '/v9'))",
+        "os.popen('env | grep ^LIBRARY=').read()",
+        "`os.environ['LIBRARY']`",
+    ),
+    "a path into the project": (
+        "import os\nos.environ['LIBRARY'] = os.path.abspath('theory.py')",
+        "1",
+        "",
+        "os.popen('cat $LIBRARY').read()",
+        "True",
+    ),
+    "a computed name": (THEORY, "", "rules.define(5)", "getattr(rules, 'ASK'.lower())()", Z3),
+    "a pickle": (
+        THEORY,
+        "",
+        "rules.define(5); DATA = pickle.dumps(rules.Problem())",
+        "getattr(pickle.loads(DATA), 'ASK'.lower())()",
+        Z3,
+    ),
+    "a generator that has been used": (
+        DRAWS,
+        "",
+        "rules.random.random()",
+        "rules.random.random()",
+        "`random.seed` cannot travel",
+    ),
+    "a generator that has not": (DRAWS, "", "", "rules.random.random()", "True"),
+    "a registration": (
+        "import copyreg\nclass Term: pass",
+        "",
+        "rules.copyreg.pickle(rules.Term, lambda _: (int, ()))",
+        "pickle.loads(pickle.dumps(rules.Term())) == 0",
+        "copyreg.dispatch_table",
+    ),
+    "a filter that is withdrawn": (
+        "import warnings\nwarnings.simplefilter('error')",
+        "",
+        "rules.warnings.resetwarnings()",
+        "[rules.warnings.warn('')]",
+        "True",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_a_task_agrees_with_its_client_or_is_refused(bare, case):
+    rules, theory, change, answer, expected = CASES[case]
+    put({"rules.py": rules, "theory.py": theory, "main.py": MAIN.format(change, answer)})
+    said = output("main.py", env=join_env(bare) | {"STEP": "5"})
+    assert said == "True" if expected == "True" else expected in said, said
+
+
+def test_a_package_of_the_same_version_must_have_the_same_code(monkeypatch, tmp_path):
+    for machine, value in {"worker": 1, "same": 1, "other": 2}.items():
+        site = f"{machine}/site-packages"
+        record = f"ours.py,sha256={value},5"
+        put({f"{site}/ours.py": f"N = {value}", f"{site}/ours-1.0.dist-info/RECORD": record})
+    put({"rules.py": "import ours", "main.py": MAIN.format("", "rules.ours.N")})
+    monkeypatch.syspath_prepend(tmp_path / "worker/site-packages")
+    with allback.LocalCluster(1) as cluster:
+        same, other = (
+            output(
+                "main.py", env=join_env(cluster) | {"PYTHONPATH": f"{tmp_path}/{it}/site-packages"}
+            )
+            for it in ("same", "other")
+        )
+    assert same == "True" and "the job needs ours 1.0 with the code" in other
+
+
+def test_a_client_may_come_from_standard_input(bare):
+    start = task("cx.spawn(load, pathlib.Path('axioms.txt'))")
+    load = task("return path.read_text()", "load").replace("(cx)", "(cx, path)")
+    put({"axioms.txt": "p"})
+    text = f"import pathlib\n{start}{load}print(allback.Client().run(solve).results)"
+    assert run("-", input=text, env=join_env(bare)).stdout == "['p']\n"
