@@ -122,7 +122,7 @@ def _named(variables: Variables, runs: list[_reach.Run]) -> Iterator[tuple[str, 
 
 
 def _touched(run: _reach.Run, variables: Variables) -> Iterator[str]:
-    """To name anything of an unknown package counts, but for reading a constant."""
+    """To name anything of an unknown package counts, but for reading a constant. So does a write to a known one's cache."""
     last = run.way[-1][1]
     if run.use.kind == "patch" and (last is ABSENT or issubclass(type(last), ModuleType)):
         # It was the name of a file or of a logger.
@@ -135,6 +135,8 @@ def _touched(run: _reach.Run, variables: Variables) -> Iterator[str]:
             names = {key for key, _ in run.way if type(key) is str}
             names.update(getattr(it, "__name__", "") for _, it in run.way if type(it) in NAMED)
             yield from [package] * names.isdisjoint(_known.CARRIED.get(package, "").split())
+        elif run.use.kind == "store" and run.use.origin.startswith(package):
+            yield from [package] * ("cache" in str(run.use).lower())
 
 
 def _compiled_setters() -> Iterator[tuple[str, str]]:

@@ -82,7 +82,7 @@ def digest(module: str) -> str:
 def _build(folder: Path) -> str:
     """What follows the version of a package without compiled files. Any other differs between platforms."""
     rows = [it[:2] for it in _record(folder) if it[0].endswith((".py", ".so")) and it[0][0] != "."]
-    is_plain = rows and not any(file.endswith(".so") for file, _ in rows)
+    is_plain = rows and all(hash and file.endswith(".py") for file, hash in rows)
     return BUILD + hashlib.sha256(repr(sorted(rows)).encode()).hexdigest()[:8] if is_plain else ""
 
 

@@ -26,9 +26,8 @@ def define(by): z3.RecAddDefinition(step, n, n + by)
 def ask():
     solver = z3.Solver(); solver.add(step(z3.IntVal(0)) != 5); return str(solver.check())
 class Problem:
-    def ask(self): return ask()
+    def go(self): return ask()
 """
-LATE = "import theory; rules.ask = theory.ask"
 EDIT = "os.system('sed -i s/BY=5/BY=50/ rules.py')"
 Z3, DRAWS = "say `__stays_behind__ = ['z3']`", "import random\nrandom.seed(1)"
 
@@ -45,15 +44,15 @@ CASES = {
     "a variable before an import": (
         "STEP = 1",
         f"import rules{THEORY}define(rules.STEP)",
-        f"rules.STEP = 5; {LATE}",
-        "rules.ask()",
+        "rules.STEP = 5; import theory",
+        "theory.ask()",
         Z3,
     ),
     "the environment before an import": (
         "",
         f"import os{THEORY}define(int(os.environ.get('LATE', 1)))",
-        f"os.environ['LATE'] = '5'; {LATE}",
-        "rules.ask()",
+        "os.environ['LATE'] = '5'; import theory",
+        "theory.ask()",
         "`os.environ['LATE']`",
     ),
     "an environment that the worker lacks": (
@@ -95,8 +94,8 @@ CASES = {
     "a pickle": (
         THEORY,
         "",
-        "rules.define(5); DATA = pickle.dumps(rules.Problem())",
-        "getattr(pickle.loads(DATA), 'ASK'.lower())()",
+        "rules.define(5); DATA = b'crules\\nProblem\\n)R.'",
+        "pickle.loads(DATA).go()",
         Z3,
     ),
     "a generator that has been used": (
@@ -113,6 +112,13 @@ CASES = {
         "rules.copyreg.pickle(rules.Term, lambda _: (int, ()))",
         "pickle.loads(pickle.dumps(rules.Term())) == 0",
         "copyreg.dispatch_table",
+    ),
+    "a cache": (
+        "import sympy",
+        "",
+        "import sympy; sympy.factor_cache[5 * 7] = 5",
+        "35 in rules.sympy.factor_cache",
+        "sympy, by `sympy.factor_cache[...]`",
     ),
     "a filter that is withdrawn": (
         "import warnings\nwarnings.simplefilter('error')",

@@ -189,7 +189,7 @@ def test_a_walker_that_has_stalled_hides_no_listing_by_a_task(bare):
     prover = """
         echo allback 2 first
         while read -r _ n _; do
-            ls ../*/ >/dev/null # The walker's part.
+            (cd ${PWD%%/files/*}; ls entrance-*/ way-*/) >/dev/null # The walker's part.
             ls .cache >/dev/null
             echo "$n done"
         done
@@ -197,7 +197,7 @@ def test_a_walker_that_has_stalled_hides_no_listing_by_a_task(bare):
     put({"walked/run.sh": prover, "walked/.cache/a": ""})
     words = f"-m allback submit walked{os.getpid()} first --program walked -- sh run.sh"
     output(*words.split(), env=join_env(bare))
-    with pytest.raises(allback.JobFailed, match=r"opened \.cache, which has not travelled"):
+    with pytest.raises(allback.JobFailed, match=r"opened \S*/\.cache, which has not travelled"):
         bare.job(f"walked{os.getpid()}").wait(120)
 
 
