@@ -54,6 +54,8 @@ pub struct Shape {
     pub copies: usize,
     /// How many failure domains the disks take turns at, unless each is its own.
     pub zones: Option<usize>,
+    /// The domains of the first so many workers' disks, and how many copies each has room for.
+    pub small_disks: Vec<(&'static str, usize)>,
     /// Whether disks keep offering to delete their surplus copies.
     pub has_crowded_disks: bool,
     /// For how long after a disk's worker has died or was paused another may still leave on its strength.
@@ -91,6 +93,8 @@ pub struct Shape {
     pub save_rate: Option<u32>,
     /// If the put of a large table may return before its save: how long that usually takes at most.
     pub early_save_time: Option<Duration>,
+    /// Whether the slowest of those saves last minutes.
+    pub has_long_saves: bool,
     /// How much may be unsaved after its put has returned, for each failure domain.
     pub unsaved_bytes: usize,
     /// The longest that a write takes on a healthy disk.
@@ -147,6 +151,7 @@ impl Default for Shape {
             clients: 1,
             copies: 2,
             zones: None,
+            small_disks: Vec::new(),
             has_crowded_disks: false,
             trusts_silence_for: Duration::MAX,
             note_units: 2,
@@ -165,6 +170,7 @@ impl Default for Shape {
             bank_bandwidth: None,
             save_rate: None,
             early_save_time: None,
+            has_long_saves: false,
             unsaved_bytes: UNSAVED_BYTES,
             sync_time: ms(1),
             datagram_trouble: None,
@@ -216,6 +222,7 @@ impl Shape {
             clients: rng.usize(1..=2),
             copies: rng.usize(1..=keepers.min(3)),
             zones: None,
+            small_disks: Vec::new(),
             has_crowded_disks: false,
             trusts_silence_for: Duration::MAX,
             note_units: pick(rng, &[1, 2, 3, u32::MAX]),
@@ -234,6 +241,7 @@ impl Shape {
             bank_bandwidth: None,
             save_rate: None,
             early_save_time: None,
+            has_long_saves: false,
             unsaved_bytes: [UNSAVED_BYTES, 64 << 20][(seed >> 40) as usize % 2],
             spill_above: [None, Some(0), Some(0), Some(4000)][(seed >> 8) as usize % 4],
             has_deep_tables: true,

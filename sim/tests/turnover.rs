@@ -1,6 +1,8 @@
 //! Workers leave with their disks, and failure domains are lost for good.
 
-use allback_sim::{Fault, Machine, Shape, World, ms, run_seeds, successors, swaps, turnover};
+use allback_sim::{
+    Fault, Machine, Shape, World, ms, run_seeds, small_disks, successors, swaps, turnover,
+};
 
 #[test]
 fn no_table_is_lost_while_workers_leave_with_their_disks() {
@@ -25,6 +27,14 @@ fn no_table_is_saved_on_a_disk_that_was_replaced_or_is_left_in_one_zone() {
     let (report, failures) = run_seeds(0..20 * cores as u64, cores, 5, swaps);
     assert!(failures.is_empty(), "replay with `allback-sim --swaps --seed N`: {failures:#?}");
     assert!(report.early_puts > 0 && report.copies_handed_over > 0, "{report:#?}");
+}
+
+#[test]
+fn copies_on_small_disks_come_to_rest_with_no_table_lacking_a_domain_that_could_have_room() {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from).min(16);
+    let (report, failures) = run_seeds(0..20 * cores as u64, cores, 5, small_disks);
+    assert!(failures.is_empty(), "replay with `allback-sim --small-disks --seed N`: {failures:#?}");
+    assert!(report.copies_shed > report.seeds, "{report:#?}");
 }
 
 #[test]

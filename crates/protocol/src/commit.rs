@@ -372,6 +372,8 @@ pub enum Request {
     Update(JobId, Box<JobOptions>),
     /// Gets [`Reply::Ok`] once the bank knows that this [escrow](crate::escrow) can no longer be void, or [`Refusal::Void`].
     AwaitFirm(EscrowId),
+    /// A run of this job is about to be told that a table was written off. If the job is protected, it goes back.
+    MetLoss(JobId),
 }
 
 /// What a table holds besides its bytes.
@@ -548,7 +550,7 @@ pub enum Refusal {
     /// The backup would undo the change.
     #[error("the job is going back to its last backup: try again once it has")]
     Rewinding,
-    /// A job goes back only to a copy that was made of it while it was protected, and with its present program.
+    /// A job goes back only to a copy that was made of it while it was protected.
     #[error("that copy is not one of the backups of this job")]
     NotItsBackup,
     /// To a client that waits for the job, which has this id now. It looks for them, and asks again.
