@@ -1,4 +1,5 @@
 # A worker imports all modules before it restores variables and the environment, so a module's top can tell a package something else there.
+# That is refused only if the top itself reads the setting.
 # CONTROL=1 has the setting as the file's default.
 from rig import CONTROL, Z3, compare, write
 
@@ -8,7 +9,8 @@ write(
     Z3,
     """
     import settings
-    z3.RecAddDefinition(double, k, settings.FACTOR * k)
+    def define(): z3.RecAddDefinition(double, k, settings.FACTOR * k)
+    define()
     @allback.task
     def solve(cx): return is_known()
     """,
