@@ -258,6 +258,7 @@ OWN_HASHES = {
 }
 OWN_ENVIRONMENT = {"a program that is named has the worker's environment and packages": BY_NAME}
 NO_DATA = {"the command has no `data`": COMMANDS}
+NOT_WHOLE = {"a folder that is named travels whole": ["command folder"]}
 WITHOUT = {
     "a listed set": OWN_HASHES,
     "hashes": OWN_HASHES,
@@ -507,21 +508,29 @@ def test_a_process_imports_the_module_of_a_task_that_is_new_to_it(spawn):
         assert ask(cluster, "go(cx)", start) == "7"
 
 
-@pytest.mark.parametrize("is_home", [True, False], ids=["home", "large"])
-def test_only_the_code_of_a_home_or_a_large_folder_travels(forms, tmp_path, is_home):
+@pytest.fixture(params=[True, False], ids=["home", "large"])
+def home_or_large(request, tmp_path):
+    """Fills the folder, and gives the client's environment."""
     put({"rules.py": "N = 1", "pack/__init__.py": "", "pack/n.txt": "2"})
     put({"diary.txt": "3", "problems/a.cnf": "4"})
     with open("large", "wb") as file:
-        file.truncate(0 if is_home else 1 << 40)
-    env = {"HOME": str(tmp_path)} if is_home else {}
-    code = "__import__('rules').N, open('pack/n.txt').read()"
-    without = {"a folder that is named travels whole": ["command folder"]}
-    expect_answer(ask_all(forms, code, env=env, without=without), "(1, '2')")
-    for look in "open('diary.txt')", "glob.glob('problems/*')", "os.system('cat diary.txt')":
-        said = ask_all(forms, f"caught(lambda: {look})", env=env, without=without)
-        expect_error(said, "has not travelled")
+        file.truncate(0 if request.param else 1 << 40)
+    return {"HOME": str(tmp_path)} if request.param else {}
+
+
+def test_the_code_and_data_of_a_home_or_a_large_folder_travel(forms, home_or_large):
+    code, env = "__import__('rules').N, open('pack/n.txt').read()", home_or_large
+    expect_answer(ask_all(forms, code, env=env, without=NOT_WHOLE), "(1, '2')")
     said = ask_all(forms, "glob.glob('problems/*')", data=["problems"], env=env, without=NO_DATA)
     expect_answer(said, "['problems/a.cnf']")
+
+
+@pytest.mark.parametrize(
+    "look", ["open('diary.txt')", "glob.glob('problems/*')", "os.system('cat diary.txt')"]
+)
+def test_nothing_else_of_such_a_folder_travels(forms, home_or_large, look):
+    said = ask_all(forms, f"caught(lambda: {look})", env=home_or_large, without=NOT_WHOLE)
+    expect_error(said, "has not travelled")
 
 
 def test_the_folder_of_a_command_does_not_travel(forms):
@@ -584,7 +593,10 @@ def test_a_worker_with_another_version_of_a_package_names_both(forms, start):
     start = f"sys.path.insert(0, 'site-packages')\n{start}"
     said = ask_all(forms, "bool(caught(USE))", start, without=OWN_ENVIRONMENT)
     expect_error(said, "the job needs pluggy 0.0.1, and this worker has pluggy 1.")
-    expect_answer(ask_all(forms, "7", start, without=OWN_ENVIRONMENT), "7")
+    without = OWN_ENVIRONMENT | {
+        "a running job's tasks may have been given any function": ["retry"]
+    }
+    expect_answer(ask_all(forms, "7", start, without=without), "7")
 
 
 def test_a_task_does_not_go_on_without_a_package_that_its_client_has(forms):
