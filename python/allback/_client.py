@@ -245,7 +245,10 @@ class Client(Tables):
 
         parks, number = take_on_failure(task, kwargs), int.from_bytes(os.urandom(8))
         native = self._taking_options(task, args, kwargs)._native
-        gather = partial(self._gather, task, args, kwargs, may_repeat=True)
+        # Sets are ordered by these, which may wait for the cluster.
+        tables = () if isinstance(task, Foreign) else _pickling.dumps((args, kwargs))[1]
+        known = {it: await _asyncio.on_a_thread(partial(native.likeness, it)) for it in tables}
+        gather = partial(self._gather, task, args, kwargs, may_repeat=True, likeness=known.get)
         while True:
             first = await _asyncio.on_a_thread(operator.call, gather)
             prepare = partial(_native.Pending.submit, native, name, first, parks, number)
@@ -398,10 +401,13 @@ class Client(Tables):
         *,
         may_repeat: bool = False,
         is_for_a_running_job: bool = False,
+        likeness: _pickling.Likeness | None = None,
     ) -> Callable[[], Call]:
         """Reads this process, which only the caller's thread sees as it is. Any may do the rest, which needs the cluster."""
         if isinstance(task, Foreign):
             return partial(task._encode, args, kwargs, b"")
+
+        likeness = likeness or self._native.likeness
 
         def ship(program: _native.Program, digest: bytes, kind: tuple[str, str]) -> Call:
             type, with_program = self._native.ship(program, digest, kind, list(tables))
@@ -412,7 +418,7 @@ class Client(Tables):
                 raise AllbackError(
                     "a `Program` travels with its folder: leave out the client's `ship`"
                 )
-            arguments, tables = task.program._dumps((args, kwargs), self._native.likeness)
+            arguments, tables = task.program._dumps((args, kwargs), likeness)
             arguments, read = OTHER_HASHES + arguments, task.program._gather
             return lambda: ship(*read(self._data), (task.name, _program.ANY_SHAPE))
         task, named = checked(task)._newest(), list[object]()
@@ -425,7 +431,7 @@ class Client(Tables):
         arguments, tables = _pickling.dumps_noting((args, kwargs), note)
         if may_repeat:
             # Another process may repeat this submission, and must then come to the same bytes.
-            arguments, tables = _pickling.dumps_in_order((args, kwargs), self._native.likeness)
+            arguments, tables = _pickling.dumps_in_order((args, kwargs), likeness)
         # One that only stands for a task of the workers has no code here.
         if self._ship and task._is_defined:
             folder = None if self._ship is True else self._ship

@@ -12,6 +12,7 @@ import stat
 import subprocess
 from collections.abc import Callable
 from contextlib import suppress
+from importlib.machinery import FileFinder
 from pathlib import Path
 from typing import Any
 
@@ -73,6 +74,21 @@ def follow_links_in_commands() -> None:
         return usual_system(command)
 
     subprocess.Popen.__init__, os.system = start, system  # type: ignore[method-assign]
+
+
+class Unlisted(FileFinder):
+    """For a folder on the path that has stayed behind. To list it is a use, so that is left until it has the module."""
+
+    def __init__(self, path: str) -> None:
+        if not (is_inside(path) and is_absent(path)):
+            raise ImportError
+        super().__init__(path)
+
+    def find_spec(self, name: str, target: Any = None) -> Any:
+        start = os.path.join(self.path, name.rpartition(".")[2])
+        return (
+            super().find_spec(name) if any(map(os.path.lexists, [start, f"{start}.py"])) else None
+        )
 
 
 def has(copy: str, name: Path) -> bool:

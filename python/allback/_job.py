@@ -213,6 +213,7 @@ def _load_program(copy: str, modules: list[str]) -> None:
     _enter(copy, folder, [folder])
     if folder:
         _paths.make_equal()
+        sys.path_hooks.insert(0, _copy.Unlisted)
         _modules.name_of_file = {} if "".join(modules).endswith(".py") else None
     else:
         origin = copy

@@ -51,7 +51,7 @@ def adopt(text: str) -> str:
         return text
     path = found[1]
     folder = os.path.dirname(path).rstrip("/")
-    if not _copy.top or _copy.is_inside(path):
+    if not _copy.top or (path and _copy.is_inside(path)):
         return path if os.path.lexists(path) or os.path.lexists(folder) else text
     # A task may have submitted this job, and its copy is then the client's folder.
     if _has_travelled(text):

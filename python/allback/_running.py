@@ -60,7 +60,8 @@ def connect() -> None:
 def serve(types: list[tuple[str, str]]) -> None:
     """Runs the tasks of these names and shapes, until the worker ends this process."""
     global _folder
-    _folder = os.open(".", os.O_PATH)
+    # A worker may have been started in a folder that it cannot enter.
+    _folder = os.open(".", os.O_PATH) if os.access(".", os.X_OK) else -1
     gc.freeze()
     _native.serve(types, run)
 
@@ -78,7 +79,8 @@ def run(
     is_pickle = arguments[:1] == b"\x80"
     process = _context.process
     try:
-        posix.fchdir(_folder)
+        if _folder >= 0:
+            posix.fchdir(_folder)
         if _job.failure or _poison.note[0]:
             _job.check()
         try:

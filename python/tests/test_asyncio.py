@@ -195,3 +195,13 @@ def test_jobs_are_gathered_one_at_a_time_and_on_their_callers_threads(cluster, m
         asyncio.run(client.submit_async("by a loop", double, 2))
         other.join()
     assert sorted(seen) == sorted([[other.ident], [threading.get_ident()]])
+
+
+def test_the_loop_goes_on_while_a_set_of_tables_waits_for_the_cluster(cluster):
+    async def serve(tables):
+        with banks_stopped(cluster):
+            call = asyncio.create_task(cluster.submit_async("set", double, tables))
+            assert not (await asyncio.wait([call], timeout=0.5))[0]
+        (await call).cancel()
+
+    asyncio.run(serve({cluster.put(b"p"), cluster.put(b"q")}))

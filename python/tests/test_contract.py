@@ -613,6 +613,8 @@ def test_a_job_has_its_clients_optimization(forms):
     env = {"PYTHONOPTIMIZE": "1"}
     said = ask_all(forms, "rules.f()", "import rules", env=env, without=OWN_ENVIRONMENT)
     expect_answer(said, "False")
+    code = f"import rules\n{task('return rules.f()')}print(*allback.Client().run(solve).results)"
+    assert output("-Oc", code, env=join_env(forms.cluster)) == "False"
 
 
 def test_a_script_that_runs_again_gets_its_job_unless_a_variable_differs(bare):

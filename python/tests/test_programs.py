@@ -322,3 +322,24 @@ def test_a_task_that_wraps_another_has_its_own_type(bare):
     inner = "import allback\n@allback.task\ndef work(cx): return 'inner'"
     put({"first.py": first, "inner.py": inner, "outer.py": outer})
     assert sorted(bare.run(allback.Program("first.py").first).results) == ["inner", "outer"]
+
+
+def test_a_folder_on_the_path_that_has_stayed_behind_fails_only_its_own_modules(bare):
+    text = """
+        import allback, sys
+        sys.path.insert(0, "..")
+        @allback.task
+        def find(cx, name): return __import__(name).__name__
+    """
+    put({"src/prover.py": text, "above.py": ""})
+    assert bare.run(allback.Program("src/prover.py").find, "colorsys").results == ["colorsys"]
+    with pytest.raises(allback.JobFailed, match="has not travelled"):
+        bare.run(allback.Program("src/prover.py").find, "above")
+
+
+def test_the_top_of_an_earlier_releases_copy_is_the_new_programs_folder(tmp_path, monkeypatch):
+    old, new = (f"{tmp_path}/allback-program-{it * 24}/files" for it in "01")
+    put({f"{old}/.allback-origin": "/src/", f"{new}/.allback-folder": "/src", f"{new}/src/a": ""})
+    monkeypatch.setattr(allback._copy, "top", new)
+    monkeypatch.chdir(f"{new}/src")
+    assert [*map(allback._paths.adopt, [old, f"{old}/a"])] == [f"{new}/src", f"{new}/src/a"]

@@ -73,6 +73,7 @@ struct Unpacked {
     named_folder: Option<Arc<[u8]>>,
     set_up: SetUp,
     has_clients_keys: bool,
+    has_whole_paths: bool,
     starts: Starts,
     used_at: Mutex<Instant>,
     /// The name of the one that it runs in, unless that is the top or its plan has it.
@@ -114,6 +115,14 @@ impl Host {
         let weak = Arc::downgrade(&host);
         thread::Builder::new().name("programs".into()).spawn(move || {
             while weak.upgrade().inspect(|host| host.tidy()).is_some() {
+                thread::sleep(TIDY_EVERY);
+            }
+        })?;
+        // On a thread of its own, since tidying waits for a program that is being unpacked.
+        let weak = Arc::downgrade(&host);
+        thread::Builder::new().name("claims".into()).spawn(move || {
+            while weak.strong_count() > 0 {
+                Scratch::renew_claims();
                 thread::sleep(TIDY_EVERY);
             }
         })?;
@@ -322,6 +331,7 @@ impl Host {
             named_folder,
             set_up,
             has_clients_keys,
+            has_whole_paths: program.has_whole_paths(),
             starts,
             used_at,
             folder,
@@ -353,7 +363,6 @@ impl Host {
         drop(over);
         let others = Vec::from_iter(self.programs.lock().values().cloned());
         others.into_iter().for_each(|it| it.forget_if_spoilt());
-        Scratch::renew_claims();
         self.parents.tidy(UNUSED_FOR);
         self.mended.tidy(UNUSED_FOR);
         let places = self.places.lock().clone();
@@ -388,9 +397,13 @@ impl Unpacked {
         // It is to find the mended files. But a project that was moved has other paths in this one.
         let is_outermost =
             |it: &&PathBuf| !it.parent().is_some_and(|it| earlier.folders.contains(it));
-        let has_stayed =
-            self.folder.as_ref().zip(earlier.folder.as_ref()).is_none_or(|(new, old)| new == old)
-                && earlier.folders.iter().filter(is_outermost).all(|it| self.folders.contains(it));
+        let has_stayed = self.has_whole_paths == earlier.has_whole_paths
+            && self
+                .folder
+                .as_ref()
+                .zip(earlier.folder.as_ref())
+                .is_none_or(|(new, old)| new == old)
+            && earlier.folders.iter().filter(is_outermost).all(|it| self.folders.contains(it));
         if let Some((old, new)) = earlier.name().zip(self.name()).filter(|_| has_stayed) {
             old.replace(&new, &mut task.arguments);
         }
@@ -421,6 +434,18 @@ impl Unpacked {
             _ => cause.kind() == io::ErrorKind::InvalidInput,
         }
     }
+}
+
+#[test]
+fn a_path_into_a_copy_with_its_folder_at_the_top_is_left_for_python_to_move() {
+    let host = Host::start(None, &WorkerOptions::new(allback::ClientOptions::new([""]))).unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    let unpack = |program| host.unpack(program, &copy::place().join(Name::random())).unwrap();
+    let earlier = unpack(Program::new(Start::Python(Vec::new())));
+    let path = earlier.copy.top.join("a.cnf").into_os_string().into_vec();
+    let mut task = DynamicTask { arguments: path.clone(), ..DynamicTask::json("solve", "") };
+    unpack(Program::at(folder.path()).unwrap()).take_over(&mut task, &earlier).unwrap();
+    assert_eq!(task.arguments, path);
 }
 
 #[test]

@@ -19,12 +19,13 @@ use std::sync::{Arc, Once};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use allback::{Context, Lent, MAX_PAYLOAD_BYTES, Mapped, TableRef};
+use allback::{Context, Lent, MAX_PAYLOAD_BYTES, Mapped, TableId, TableRef};
 use rustix::event::epoll;
 use rustix::io::Errno;
 use rustix::net::{
     RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags, recv, send, sendmsg,
 };
+use rustix::process::{Resource, getrlimit};
 
 use crate::child::Child;
 use crate::grace::Warmth;
@@ -105,7 +106,7 @@ pub(crate) struct Process {
     /// The tables that it keeps for its next task.
     pub kept: Vec<TableRef>,
     /// The copies on disk that it was given. Nothing shows for sure that none of its processes maps one any more.
-    pub lent: Vec<Lent>,
+    pub lent: Vec<(TableId, Lent)>,
     /// The same for the files on disk that have stood in for tables.
     pub stand_ins: Vec<StandIn>,
     /// Where its relative paths start.
@@ -143,11 +144,18 @@ impl Process {
         self.memory.is_some() || *self.has_cpu_limit.get_or_init(|| self.child.has_cpu_limit())
     }
 
-    /// Has the copies on disk that it was given watched, while the result lives. If one can no longer be,
-    /// it must be given no more tasks.
-    pub fn watch_mappings(&self) -> Option<Vec<Mapped>> {
-        let is_affordable = self.lent.len() + self.stand_ins.len() <= MOST_GUARDED;
-        is_affordable.then(|| self.lent.iter().map(Lent::watch).collect())?
+    /// Has the copies on disk that it was given watched, while the result lives. If one can no longer be, or they
+    /// would leave no room for the `next` task's tables, it must be given no more tasks.
+    pub fn watch_mappings(&self, next: &[TableRef]) -> Option<Vec<Mapped>> {
+        if self.lent.len() + self.stand_ins.len() > MOST_GUARDED {
+            return None;
+        }
+        let watched: Vec<_> = self.lent.iter().map(|it| it.1.watch()).collect::<Option<_>>()?;
+        let new = next.iter().filter(|it| self.lent.iter().all(|old| old.0 != it.account()));
+        let held = watched.iter().map(|it| it.len() as u64).sum();
+        let limit = || getrlimit(Resource::Memlock).current.unwrap_or(u64::MAX);
+        (held == 0 || !is_in_the_way(held, new.map(TableRef::len).sum(), limit()))
+            .then_some(watched)
     }
 
     /// Starts a prover, perhaps for a task of some type, and hears which types it knows. It ends with
@@ -520,6 +528,12 @@ fn watch(input: &UnixStream, output: &UnixStream) -> io::Result<OwnedFd> {
     Ok(stirrings)
 }
 
+/// Whether the bytes that are `held` keep the `wanted` ones from being locked. A `limit` that they are over does not bind.
+fn is_in_the_way(held: u64, wanted: u64, limit: u64) -> bool {
+    // The cache keeps a sixteenth of it free.
+    wanted > 0 && held <= limit && held.saturating_add(wanted) > limit - limit / 16
+}
+
 impl Drop for Process {
     fn drop(&mut self) {
         _ = self.kill();
@@ -532,4 +546,13 @@ pub(crate) fn start_of(line: &[u8]) -> String {
 
 pub(crate) fn breach(line: &[u8], problem: Problem) -> Error {
     Error::Protocol { line: start_of(line), problem }
+}
+
+#[test]
+fn earlier_tables_give_way_only_to_one_that_they_keep_from_its_lock() {
+    let cases = [(6, 2, 8), (4, 2, 8), (8, 0, 8), (20, 2, 8)];
+    assert_eq!(
+        cases.map(|it| is_in_the_way(it.0 << 20, it.1 << 20, it.2 << 20)),
+        [true, false, false, false]
+    );
 }

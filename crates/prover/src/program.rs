@@ -155,8 +155,39 @@ impl Program {
     }
 
     /// Has it started in another way.
-    pub fn started_by(self, start: Start) -> Program {
+    pub fn started_by(mut self, start: Start) -> Program {
+        if matches!(start, Start::Command(_)) {
+            self.spell_folder_plainly();
+        }
         Program { start, ..self }
+    }
+
+    /// A prover puts the path of its folder into commands and JSON, where a space or an accent would not stay as it is.
+    fn spell_folder_plainly(&mut self) {
+        let Some(folder) = self.folder().map(PathBuf::from) else { return };
+        let plain = |byte: &u8| match byte {
+            b'.' | b'_' | b'-' | b'0'..=b'9' | b'a'..=b'z' | b'A'..=b'Z' => {
+                char::from(*byte).into()
+            }
+            _ => format!("_{byte:02x}"),
+        };
+        let respelt = |name: &Path| {
+            let shared = name.iter().zip(&folder).take_while(|(own, its)| own == its).count();
+            let way = name
+                .iter()
+                .take(shared)
+                .map(|it| String::from_iter(it.as_bytes().iter().map(plain)));
+            let mut new = PathBuf::from_iter(way);
+            new.extend(name.iter().skip(shared).chain(is_folder(name).then_some(OsStr::new(""))));
+            new
+        };
+        for (name, mut file) in std::mem::take(&mut self.files) {
+            let own = (name == Path::new(FOLDER)).then(|| Path::new("/").join(respelt(&folder)));
+            if let Some(path) = own.or_else(|| file.target().map(respelt)) {
+                file.bytes = path.into_os_string().into_encoded_bytes();
+            }
+            self.files.insert(respelt(&name), file);
+        }
     }
 
     /// Gives the set-up of a Python program these pickled arguments, which may be empty.
@@ -357,7 +388,10 @@ mod tests {
         let program = Program::at(folder).unwrap();
         let files =
             program.files.iter().filter(|(name, it)| it.has_travelled() && !is_folder(name));
-        let names = files.filter_map(|it| it.0.strip_prefix(program.folder().unwrap()).ok());
+        let names = files
+            .map(|it| it.0)
+            .filter(|it| ![FOLDER, CLIENTS_KEYS].map(Path::new).contains(&it.as_path()));
+        let names = names.map(|it| it.strip_prefix(program.folder().unwrap()).unwrap_or(it));
         names.map(|name| name.display().to_string()).collect()
     }
 
@@ -409,6 +443,17 @@ mod tests {
         let program = Program::at(&top.path().join("project")).unwrap();
         let has = |end: &str| program.files.keys().any(|it| it.ends_with(end));
         assert!(has("other/b") && !has("entrance"));
+    }
+
+    #[test]
+    fn a_provers_folder_has_a_plain_path() {
+        let top = folder_with(&[("józef/My Proofs/a b/c", "1")]);
+        let (folder, there) = (top.path().join("józef/My Proofs"), folder_with(&[]));
+        std::os::unix::fs::symlink("a b/c", folder.join("link")).unwrap();
+        let program = Program::at(&folder).unwrap().started_by(Start::Command(vec!["sh".into()]));
+        let own = program.unpack(there.path()).unwrap().join(program.folder().unwrap());
+        assert!(own.ends_with("j_c3_b3zef/My_20Proofs"));
+        assert_eq!(["a b/c", "link"].map(|it| fs::read(own.join(it)).unwrap()), [b"1"; 2]);
     }
 
     #[test]

@@ -53,7 +53,7 @@ pub(crate) fn in_prover(
             Err(error) => return (Err(error), None),
         };
         cx.runs_in(process.pid());
-        let Some(_watched) = process.watch_mappings() else { continue };
+        let Some(_watched) = process.watch_mappings(&task.tables) else { continue };
         let mut grace = Grace::new(&starts.habits, &task.name, &mut process, program.is_some());
         let result = converse(&mut process, task, program, &mut grace, cx);
         let is_spared = matches!(
@@ -270,8 +270,8 @@ impl Conversation<'_> {
             }
         };
         let lent = &mut self.process.lent;
-        let new = bytes.lent().filter(|new| lent.iter().all(|old| old.inode != new.inode));
-        lent.extend(new);
+        let new = bytes.lent().filter(|new| lent.iter().all(|old| old.1.inode != new.inode));
+        lent.extend(new.map(|it| (table.account(), it)));
         self.mapped.insert(index, (bytes, path.clone()));
         Ok(path)
     }
