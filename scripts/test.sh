@@ -41,11 +41,11 @@ build() {
         cargo nextest list --locked --workspace --list-type binaries-only --message-format json >"$logs/programs.json"
 }
 
-# rust_tests PROFILE NICENESS: runs that part of them, as .config/nextest.toml has it, and keeps each one's time and output.
+# rust_tests PROFILE [WRAPPER...]: runs that part of them, as .config/nextest.toml has it, and keeps each one's time and output.
 rust_tests() {
     local host code=0
     host=$(rustc --print host-tuple | tr a-z- A-Z_)
-    env "CARGO_TARGET_${host}_RUNNER=$PWD/scripts/isolated.sh" nice -n "$2" cargo nextest run --profile "$1" \
+    env "CARGO_TARGET_${host}_RUNNER=$PWD/scripts/isolated.sh" "${@:2}" cargo nextest run --profile "$1" \
         --cargo-metadata "$logs/crates.json" --binaries-metadata "$logs/programs.json" || code=$?
     cp "target/nextest/$1/junit.xml" "$logs/$1.xml"
     return $code
@@ -73,14 +73,15 @@ beside lints
 [ -z "$has_python" ] || { beside wheel && wheel=$!; }
 step scripts/s3-server.sh || true
 step build || finish "$@"
-beside step rust_tests pure 19
-beside step rust_tests processes 0
+beside step rust_tests pure chrt --idle 0
+beside step rust_tests models nice -n 5
+beside step rust_tests processes
 beside step nice cargo test --locked --workspace --doc
 if [ -n "$has_python" ] && wait "$wheel"; then
     beside step env ALLBACK_WHEEL="$(echo "$PWD"/python/dist/*.whl)" python/test.sh --junit-xml "$logs/python.xml"
     beside step known/run
 fi
 
-alone step rust_tests timed 0
+alone step rust_tests timed
 alone step check/quick.sh
 finish "$@"

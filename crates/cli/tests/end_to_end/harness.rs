@@ -120,6 +120,9 @@ pub struct Turn {
     _watchdog: mpsc::Sender<()>,
 }
 
+/// The part of a turn's folder that has only what its test puts there.
+const OWN: &str = "t";
+
 static TURNS_TAKEN: Mutex<usize> = Mutex::new(0);
 static TURN_ENDED: Condvar = Condvar::new();
 
@@ -129,6 +132,9 @@ impl Turn {
         TURN_ENDED.wait_while(&mut taken, |taken| *taken >= cores().div_ceil(4));
         *taken += 1;
         let folder = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        // Otherwise a program that a test ships would have all of this checkout for its project, with its build.
+        fs::write(folder.path().join("pyproject.toml"), "").unwrap();
+        fs::create_dir(folder.path().join(OWN)).unwrap();
         let (watchdog, ended) = mpsc::channel();
         let (test, path) = (thread::current(), folder.path().to_owned());
         thread::spawn(move || {
@@ -142,7 +148,7 @@ impl Turn {
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
-        self.folder.path().join(name)
+        self.folder.path().join(OWN).join(name)
     }
 }
 

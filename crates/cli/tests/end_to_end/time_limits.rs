@@ -238,9 +238,8 @@ fn a_wait_for_a_table_does_not_use_up_a_limit() {
     // The only worker with a disk does not know the task.
     let up = Up::new(&turn, "--workers 1 --banks 1");
     let (client, gate) = (up.client(), Gate::new(&turn, "gate"));
-    let _reader = Process::start(
-        lone_worker(&up).env("ALLBACK_CACHE_NAME", turn.path("").file_name().unwrap()),
-    );
+    let _reader =
+        Process::start(lone_worker(&up).env("ALLBACK_CACHE_NAME", up.process.pid().to_string()));
     let table = client.put(vec![7; 1 << 20]).unwrap();
     signal(up.pids("worker")[0], libc::SIGSTOP);
     gate.open();
