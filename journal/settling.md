@@ -34,6 +34,7 @@ These were weighed on paper, but for the first.
 - **A repair that had tried all disks first erased their refusals.** Tables that only wanted a third copy then erased them before the one that lacked a domain had its turn, and room was not demanded of every disk. The placer's test showed it. A refusal is now only forgiven, and counts until a copy succeeds.
 - **Two of 3,000 seeds failed, both for the simulator's stand-in of the store.** In one, a disk dated a copy by its sender's clock, which begins with each process, and so took it for new for minutes. That mistake was older, and had hidden some deletions from `--turnover` too.
   In the other, a put that could never get its third copy kept counting on a disk that had gone. A real one fails after 3 s, so the stand-in now begins anew then.
+- **An emptied disk fell silent,** and [its copies came back](bugs/copies-moved-to-and-fro.md).
 
 ## What it costs
 

@@ -5,6 +5,7 @@
 //!
 //! If a home **demands** room, the disk says so with its offer, and homes make copies surplus by moving them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -86,6 +87,12 @@ impl Surplus {
                 send(part[0].home(), offer(round, part.to_vec()));
                 sleep(PAUSE).await;
             }
+            if is_demanded {
+                // A home whose copies have all moved away must keep hearing of the demand, or it would move them back.
+                let mut homes = BTreeSet::from_iter(folder.remembered().iter().map(|it| it.home()));
+                tables.iter().for_each(|table| _ = homes.remove(&table.home()));
+                homes.into_iter().for_each(|home| send(home, offer(round, Vec::new())));
+            }
         }
     }
 
@@ -159,4 +166,21 @@ async fn a_demand_for_room_is_passed_on_once_in_the_round_that_is_open() {
     }
     drop(surplus.begin_audit());
     assert!(matches!(next(), Some((_, false))), "a demand ends with its round");
+}
+
+#[tokio::test]
+async fn a_home_hears_of_a_demand_for_room_though_its_copies_have_all_moved_away() {
+    use allback_protocol::tables::{Digest, Likeness};
+
+    let (dir, surplus) = (tempfile::tempdir().unwrap(), Surplus::default());
+    let (folder, home) = (Folder::open(dir.path(), 0).unwrap().0, allback_protocol::BankId(3));
+    let digest = Digest { len: 1, checksum: [0; 32], likeness: Likeness([0; 16]) };
+    folder.confirm(TableId::new(home, 17), digest);
+    let (sender, mut sent) = tokio::sync::mpsc::unbounded_channel();
+    let send: SendHome = Box::new(move |to, message| sender.send((to, message)).unwrap());
+    surplus.note_demand();
+    let offering = futures_util::FutureExt::now_or_never(surplus.offer_for_ever(&folder, &send));
+    assert!(offering.is_none());
+    let told = sent.try_recv();
+    assert!(matches!(told, Ok((to, ToCatalog::MakingRoom(_, it))) if to == home && it.is_empty()));
 }
