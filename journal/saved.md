@@ -48,4 +48,4 @@ So two domains are a floor that nothing lowers, and above it a dead machine is a
 
 The simulator's copies took no time, so none could grow old, and its only demand of a leaver was that one copy be left. Its store also had no `Placed::checked`, where the bug was.
 Now the decision is in the catalog, which the simulator runs as it is. `--swaps` has slow puts and replaced disks, and in every mode the checker counts a table's disks and domains as it is called saved, and as a worker leaves.
-The outside check counted copies only in calm times, by when repair had hidden the gap. Its scenario `escrows-swapped-disks` keeps the gap open: three disks take copies, but no three exist at once.
+The outside check counted copies only in calm times, by when repair had hidden the gap. Its scenario `escrows-swapped-disks` keeps the gap open: three disks take copies, but no three exist at once. In `notice-all-but-one`, no worker may leave its tables on the last disk.

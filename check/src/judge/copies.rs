@@ -66,7 +66,7 @@ fn shortage(entry: &Entry, table: &str, saved: Time) -> Option<String> {
             if saved < *signalled =>
         {
             let wanted = match code {
-                Some(0) => (*staying).clamp(1, COPIES),
+                Some(0) => (*staying).clamp(2, COPIES),
                 None => (*staying).min(1),
                 Some(_) => 0,
             };

@@ -19,7 +19,7 @@ pub fn judge(history: &History, report: &mut Report) {
         match (code, staying) {
             (Some(0), _) => drains.push((node, *signalled, line.at)),
             // The last workers must give up in time, and others may run out of notice.
-            (Some(1), 0) | (None, 1..) => {}
+            (Some(1), 0 | 1) | (None, 1..) => {}
             _ => {
                 let what = format!("{node} left with {code:?}, while {staying} workers stayed");
                 report.broken(Promise::Service, line.at, what);

@@ -786,6 +786,7 @@ fn a_worker_leaves_before_its_copies_are_replaced() {
     assert_eq!(left(Some(0), 5, 3).broken(), []);
     assert_eq!(left(Some(0), 5, 2).broken(), [P7]);
     assert_eq!(left(Some(0), 0, 0).broken(), [P7]);
+    assert_eq!(left(Some(0), 1, 1).broken(), [P7]);
     assert_eq!(left(Some(1), 0, 0).broken(), []);
     assert_eq!(left(Some(1), 5, 3).broken(), [Service]);
     assert_eq!(left(None, 5, 1).broken(), []);

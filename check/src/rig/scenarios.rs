@@ -140,6 +140,7 @@ pub const FULL: &[Scenario] = &[
     scenario("notice-turnover", FLEET, 1, &[Turnover(1), Turnover(3), Crash(Leader), Turnover(4), Turnover(6)]),
     // Nobody is left to take their copies, so they must not say that their folders can go.
     scenario("notice-everyone", mix(Mix::Hoard), 1, &[Notice(AllWorkers, 40_000)]),
+    scenario("notice-all-but-one", mix(Mix::Hoard), 1, &[Notice(OtherWorkers, 40_000)]),
     // No client is killed, since one that restarts would not mend its parked tasks.
     scenario("bad-tasks", mix(Mix::BadTasks), 1, &[
         Calm(5_000), Crash(Worker), At(0, &Crash(Leader)), Crash(AllWorkers), Pause(Worker, 4_000), Stop,

@@ -23,8 +23,8 @@ use crate::precedence::Putter;
 use crate::runs::{CHUNKS_PER_RUN, Runs};
 use crate::vetting;
 use crate::wire::{
-    CLIENT_SILENCE, Failure, Refusal, Reply, Request, SAVE_SILENCE, Save, Step, Wish, busy, recv,
-    recv_chunk, recv_reply, send,
+    CLIENT_SILENCE, Failure, Refusal, Reply, Request, SAVE_SILENCE, Save, Step, Wish, busy,
+    busy_saying, recv, recv_chunk, recv_reply, send,
 };
 
 /// The copies that are on their way to this node's disk, by their checksums.
@@ -43,6 +43,8 @@ struct ArrivalState {
     /// For each chunk, whether the writer has been given it.
     has: Vec<bool>,
     lacking: usize,
+    /// How many writes have ended.
+    writes: usize,
     /// How many streams from the partner are open, once one has been.
     from_partner: Option<usize>,
     outcome: Option<Result<(), Refusal>>,
@@ -85,8 +87,20 @@ pub(crate) async fn receive(
     let putter = putter.filter(|_| is_trusted);
     let stream = Stream::new(node.arrivals.join(node, table, &manifest, putter), is_from_partner);
     let mut relay = partner.map(|to| Relay::start(node.clone(), to, table, &manifest, putter));
+    // Sockets hold megabytes, so the sender cannot tell a busy disk from one that hangs.
+    let mut told = 0;
+    let mut sign = || {
+        let writes = stream.arrival.state.borrow().writes;
+        if std::mem::replace(&mut told, writes) < writes {
+            encode(&Reply::Writing)
+        } else {
+            Bytes::new()
+        }
+    };
     loop {
-        match busy(outgoing, stream.round(incoming, &manifest, relay.take())).await? {
+        match busy_saying(outgoing, stream.round(incoming, &manifest, relay.take()), &mut sign)
+            .await?
+        {
             lacking @ Reply::Lacking(_) => send(outgoing, &encode(&lacking)).await?,
             last => return Ok(last),
         }
@@ -124,8 +138,14 @@ impl Arrival {
         let (to_writer, mut queue) = mpsc::channel(CHUNKS_PER_WRITE);
         let lacking = manifest.chunks();
         let has = vec![false; lacking];
-        let state =
-            watch::Sender::new(ArrivalState { has, lacking, from_partner: None, outcome: None });
+        let state = watch::Sender::new(ArrivalState {
+            has,
+            lacking,
+            writes: 0,
+            from_partner: None,
+            outcome: None,
+        });
+        let progress = state.clone();
         let write = async move {
             let mut writer = CopyWriter::new(&node, table, &manifest, putter, None).await?;
             let mut runs = Runs::new(manifest.chunks());
@@ -137,6 +157,7 @@ impl Arrival {
                 let due = Vec::from_iter(chunks.into_iter().flat_map(|chunk| runs.add(chunk)));
                 if !due.is_empty() {
                     writer.write(due).await?;
+                    progress.send_modify(|state| state.writes += 1);
                 }
             }
             writer.save().await
@@ -271,7 +292,13 @@ impl Exchange for ChunkPass {
 #[tokio::test]
 async fn a_chunk_that_comes_twice_stands_in_for_no_other() {
     let (to_writer, written) = mpsc::channel(2);
-    let state = ArrivalState { has: vec![false; 2], lacking: 2, from_partner: None, outcome: None };
+    let state = ArrivalState {
+        has: vec![false; 2],
+        lacking: 2,
+        writes: 0,
+        from_partner: None,
+        outcome: None,
+    };
     let _writer = AbortOnDropHandle::new(tokio::spawn(async {}));
     let arrival = Arrival { to_writer, state: watch::Sender::new(state), _writer };
     for _ in 0..2 {

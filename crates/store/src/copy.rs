@@ -49,6 +49,8 @@ pub(crate) struct Progress {
     pub chunks: AtomicUsize,
     /// Whether it has made way for another transfer since this was cleared, which is no fault of its disk.
     pub has_rested: AtomicBool,
+    /// Whether its disk has said that it goes on writing, since this was cleared.
+    pub is_being_written: AtomicBool,
     /// How many have been written to a connection to their last byte.
     written: AtomicUsize,
     pub hearing: Arc<Hearing>,
@@ -187,7 +189,9 @@ impl Transfer {
     }
 
     async fn reply(&self, from: &mut Incoming) -> Result<Reply, Failure> {
-        recv_reply_noting(from, SAVE_SILENCE, || self.progress.hearing.note_sign_of_life()).await
+        let Progress { hearing, is_being_written, .. } = &*self.progress;
+        let on_writing = || is_being_written.store(true, Relaxed);
+        recv_reply_noting(from, SAVE_SILENCE, || hearing.note_sign_of_life(), on_writing).await
     }
 }
 

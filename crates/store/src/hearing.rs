@@ -46,8 +46,13 @@ impl Hearing {
         }
     }
 
+    /// For how long transfers have listened in vain.
+    pub fn silence(&self) -> Duration {
+        self.0.lock().advance().silence
+    }
+
     fn patience_left(&self) -> Duration {
-        SERVER_SILENCE.saturating_sub(self.0.lock().advance().silence)
+        SERVER_SILENCE.saturating_sub(self.silence())
     }
 }
 

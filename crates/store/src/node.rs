@@ -22,10 +22,11 @@ use crate::serve::Turns;
 use crate::surplus::Surplus;
 use crate::unsaved::Offers;
 use crate::uplink::Uplink;
-use crate::{TableWriter, errands};
+use crate::{Role, TableWriter, errands};
 
 /// What all of a store's tasks share.
 pub(crate) struct StoreState {
+    pub role: Role,
     pub cluster: OnceLock<ClusterId>,
     /// What a restored folder belongs to, until the node has joined.
     pub provisional: Option<ClusterId>,

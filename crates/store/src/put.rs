@@ -3,6 +3,8 @@
 //! A copy that fails is replaced. One that lags is not given up, since it may be the best to be had:
 //! a spare is started beside it, and the first to finish counts. But when this node's own link is at
 //! fault, the spares lag too and take their shares of it. So of those that lag, only the best go on.
+//! Busy disks look hung, and each spare makes them busier. So a put has one spare at a time, whatever the trouble,
+//! and waits ever longer for each further one.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,10 +20,10 @@ use crate::copy::{Original, Partner, Progress};
 use crate::drive::HUNG_AFTER;
 use crate::node::StoreState;
 use crate::patience::Patience;
-use crate::peers::Stall;
+use crate::peers::{STALLED_AFTER, Stall};
 use crate::precedence::Putter;
 use crate::wire::{Failure, Refusal};
-use crate::{StoreError, TableBytes};
+use crate::{Role, StoreError, TableBytes};
 
 pub(crate) const RETRY: Duration = Duration::from_millis(200);
 /// How often a put looks how far its copies have come.
@@ -30,6 +32,8 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 const FULL_WAIT: Duration = Duration::from_secs(3);
 /// A spare must promise to gain this much, besides being twice as quick.
 const WORTH_A_SPARE: Duration = Duration::from_secs(1);
+/// How long a copy may stand still before a second spare is begun, while no other shows how long one takes.
+const BUSY_FOR: Duration = Duration::from_secs(15);
 
 /// Why a put has ended without its copies.
 #[derive(Debug)]
@@ -98,6 +102,8 @@ pub(crate) struct Put {
     quickest: Option<Duration>,
     /// How many slow copies were given up for better ones.
     outrun: usize,
+    /// How many spares it has begun, but for those that have failed.
+    spares: u32,
     stall: Stall,
 }
 
@@ -111,6 +117,7 @@ struct Attempt {
     seen: (usize, Instant),
     /// Why a spare is wanted for it.
     lag: Option<Trouble>,
+    is_spare: bool,
 }
 
 /// What is to be hoped of a copy that is slow, and still has chunks to be sent.
@@ -138,6 +145,7 @@ impl Put {
             suspects: node.peers.suspects(),
             quickest: None,
             outrun: 0,
+            spares: 0,
             stall: Stall::default(),
             node,
         }
@@ -221,6 +229,43 @@ impl Put {
         !self.is_met_by(self.saved.iter().chain(self.running.iter().map(|it| &it.disk)))
     }
 
+    /// Whether it needs other nodes and hears none, and several have been silent for longer than a lease.
+    /// One connection may stand still for that long on a poor link, and deserves more patience.
+    fn is_cut_off(&self) -> bool {
+        let (own, others): (Vec<_>, Vec<_>) =
+            self.running.iter().partition(|it| self.node.owns(it.disk.id));
+        let hearings = || others.iter().map(|it| &it.progress.hearing);
+        !self.is_met_by(self.saved.iter().chain(own.iter().map(|it| &it.disk)))
+            && hearings().all(|it| it.is_silent())
+            && hearings().filter(|it| it.silence() >= STALLED_AFTER).count() > 1
+    }
+
+    /// Whether a copy on `disk` may begin beside those on the `starting` ones. It may take the place of one that stands still.
+    fn make_room_for(&mut self, disk: &Disk, starting: &[Disk]) -> bool {
+        let spares = |with: Option<&Disk>, without: Option<usize>| {
+            let running = self.running.iter().enumerate().filter(|it| Some(it.0) != without);
+            let others = self.saved.iter().chain(running.map(|it| &it.1.disk)).chain(starting);
+            let all = Vec::from_iter(others.chain(with));
+            all.len() - self.need.count(all).min(self.need.copies)
+        };
+        let most = spares(None, None).max(1);
+        if spares(Some(disk), None) <= most {
+            return true;
+        }
+        let still_since = |at: &usize| self.running[*at].seen.1;
+        let stillest = (0..self.running.len())
+            .filter(|at| still_since(at).elapsed() >= self.patience())
+            .filter(|&at| spares(Some(disk), Some(at)) <= most)
+            .min_by_key(still_since);
+        stillest.map(|at| self.give_up(at)).is_some()
+    }
+
+    fn give_up(&mut self, at: usize) {
+        let attempt = self.running.swap_remove(at);
+        attempt.task.abort();
+        self.suspects.push(attempt.disk.id);
+    }
+
     fn wants_a_disk(&self) -> bool {
         // When this node's own link is at fault, every copy lags, and each spare makes it worse.
         let slow = self.running.iter().filter(|it| it.lag == Some(Trouble::Slow)).count();
@@ -230,20 +275,34 @@ impl Put {
             && (slow + self.outrun <= self.need.copies || !self.is_met_by(moving))
     }
 
+    /// For how long a copy may stand still. The first spare comes soon, and each further one needs more evidence that
+    /// the disks are not all just busy.
+    fn patience(&self) -> Duration {
+        let Some(further) = self.spares.checked_sub(1) else { return HUNG_AFTER };
+        let usual = self.quickest.map_or(BUSY_FOR, |it| (4 * it).clamp(HUNG_AFTER, BUSY_FOR));
+        usual * (1 << further.min(3))
+    }
+
     fn look_for_lag(&mut self) {
         let (chunks, now) = (self.original.manifest().chunks(), Instant::now());
+        let patience = self.patience();
         for attempt in &mut self.running {
             let done = attempt.progress.chunks.load(Relaxed);
-            if attempt.progress.has_rested.swap(false, Relaxed) || done != attempt.seen.0 {
+            // A disk that writes, but takes no chunk for seconds, is worth one spare and no more.
+            let is_busy = attempt.progress.is_being_written.swap(false, Relaxed) && self.spares > 0;
+            if attempt.progress.has_rested.swap(false, Relaxed) || is_busy || done != attempt.seen.0
+            {
                 attempt.seen = (done, now);
             }
             let (taken, left) = (now - attempt.began, attempt.time_left(chunks, now));
             let is_overtakable = |spare| taken > WORTH_A_SPARE && left > 2 * spare + WORTH_A_SPARE;
-            if now - attempt.seen.1 >= HUNG_AFTER {
-                attempt.lag = Some(Trouble::Hung);
-            } else if attempt.lag.is_some() || self.quickest.is_some_and(is_overtakable) {
-                attempt.lag = Some(Trouble::Slow);
-            }
+            let patience = if attempt.progress.hearing.is_silent() { HUNG_AFTER } else { patience };
+            let is_slow =
+                attempt.lag == Some(Trouble::Slow) || self.quickest.is_some_and(is_overtakable);
+            attempt.lag = match now - attempt.seen.1 >= patience {
+                true => Some(Trouble::Hung),
+                false => is_slow.then_some(Trouble::Slow),
+            };
         }
     }
 
@@ -257,9 +316,7 @@ impl Put {
             self.is_met_by(self.saved.iter().chain(better.map(|it| it.disk)))
         };
         if let Some(at) = prospects.iter().position(|it| it.as_ref().is_some_and(is_outrun)) {
-            let attempt = self.running.swap_remove(at);
-            attempt.task.abort();
-            self.suspects.push(attempt.disk.id);
+            self.give_up(at);
             self.outrun += 1;
         }
     }
@@ -272,7 +329,7 @@ impl Put {
         let (covered, avoid) = (self.covered(), failed.chain(lagging).chain(suspects).collect());
         let Put { table, digest, .. } = *self;
         let question = ToCatalog::Place { table, digest, covered: covered.clone(), avoid };
-        let (mut disks, need) = (self.node.homes)
+        let (offered, need) = (self.node.homes)
             .ask(table, question, |answer| match answer {
                 Answer::Placement { disks, need } => Some(Ok((disks, need))),
                 Answer::OtherBytes(of) if of == digest => Some(Err(other_bytes(table))),
@@ -280,11 +337,20 @@ impl Put {
             })
             .await??;
         self.need = need;
-        // The answer may be to an earlier question.
-        disks.retain(|disk| {
+        // A client has nowhere else to go, and would only begin anew.
+        if self.node.role == Role::Disk && self.is_cut_off() {
+            let reason = "this node hears its bank, but none of the disks that it tries".into();
+            return Err(StoreError::Stalled { table, reason });
+        }
+        let mut disks = Vec::new();
+        for disk in offered {
+            // The answer may be to an earlier question.
             let mut taken = self.saved.iter().chain(self.running.iter().map(|it| &it.disk));
-            need.gains(covered.iter(), disk) && taken.all(|taken| taken.id != disk.id)
-        });
+            let is_new = need.gains(covered.iter(), &disk) && taken.all(|it| it.id != disk.id);
+            if is_new && self.make_room_for(&disk, &disks) {
+                disks.push(disk);
+            }
+        }
         let mut partners = Partner::pair_up(&self.node, &disks, self.bytes.len());
         for disk in &disks {
             self.start(disk.clone(), partners.remove(&disk.id));
@@ -297,14 +363,19 @@ impl Put {
         let (node, original) = (self.node.clone(), self.original.clone());
         let copy = original.copy_to(node, disk.clone(), self.table, progress.clone(), partner);
         let task = self.tasks.spawn(copy);
-        self.running.push(Attempt { disk, task, began, progress, seen: (0, began), lag: None });
+        let others = self.saved.iter().chain(self.running.iter().map(|it| &it.disk));
+        let is_spare = self.is_met_by(others.clone()) || !self.need.gains(others, &disk);
+        self.spares += u32::from(is_spare);
+        let (seen, lag) = ((0, began), None);
+        self.running.push(Attempt { disk, task, began, progress, seen, lag, is_spare });
     }
 
     fn conclude(&mut self, (task, outcome): (Id, Result<(), Failure>)) -> Result<(), StoreError> {
         let Some(at) = self.running.iter().position(|it| it.task.id() == task) else {
             return Ok(());
         };
-        let (Attempt { disk, began, .. }, table) = (self.running.swap_remove(at), self.table);
+        let (Attempt { disk, began, is_spare, .. }, table) =
+            (self.running.swap_remove(at), self.table);
         match outcome {
             Ok(()) => {
                 if !self.node.owns(disk.id) {
@@ -320,6 +391,7 @@ impl Put {
             Err(Failure::Unreadable(cause)) => return Err(self.bytes.blame(&cause)),
             Err(why) => {
                 tracing::debug!("cannot save table {table} at {}: {why}", disk.address);
+                self.spares -= u32::from(is_spare);
                 // A spare that fails is no loss while the copy that it stands in for goes on.
                 let is_hopeless =
                     self.falls_short() && self.stall.is_hopeless(&why, self.saved.len());

@@ -104,6 +104,8 @@ pub(crate) enum Reply {
     Refused(Refusal),
     /// Nothing if it has failed.
     Errand(Option<Done>),
+    /// A sign of life that says more: the disk has written more of the copy. The last reply is yet to come.
+    Writing,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
@@ -178,17 +180,21 @@ pub(crate) async fn recv_reply(
     incoming: &mut Incoming,
     silence: Duration,
 ) -> Result<Reply, Failure> {
-    recv_reply_noting(incoming, silence, || ()).await
+    recv_reply_noting(incoming, silence, || (), || ()).await
 }
 
 pub(crate) async fn recv_reply_noting(
     incoming: &mut Incoming,
     silence: Duration,
     on_frame: impl Fn(),
+    on_writing: impl Fn(),
 ) -> Result<Reply, Failure> {
-    match decode(&recv_noting(incoming, silence, on_frame).await?)? {
-        Reply::Refused(refusal) => Err(refusal.into()),
-        reply => Ok(reply),
+    loop {
+        match decode(&recv_noting(incoming, silence, &on_frame).await?)? {
+            Reply::Refused(refusal) => return Err(refusal.into()),
+            Reply::Writing => on_writing(),
+            reply => return Ok(reply),
+        }
     }
 }
 
@@ -212,11 +218,20 @@ pub(crate) async fn busy<T>(
     outgoing: &mut Outgoing,
     work: impl Future<Output = Result<T, Failure>>,
 ) -> Result<T, Failure> {
+    busy_saying(outgoing, work, Bytes::new).await
+}
+
+/// The same with the frames that `sign` gives.
+pub(crate) async fn busy_saying<T>(
+    outgoing: &mut Outgoing,
+    work: impl Future<Output = Result<T, Failure>>,
+    mut sign: impl FnMut() -> Bytes,
+) -> Result<T, Failure> {
     let mut work = pin!(work);
     loop {
         match timeout(SIGN_OF_LIFE, &mut work).await {
             Ok(outcome) => return outcome,
-            Err(_) => send(outgoing, &[]).await?,
+            Err(_) => send(outgoing, &sign()).await?,
         }
     }
 }

@@ -275,3 +275,33 @@ async fn a_repair_tells_home_that_its_target_is_silent_and_yet_goes_on() {
     within(60, "home hears of the silence", || cluster.home.lock().unheard.contains(&disk)).await;
     within(60, "the copy arrives", || cluster.sound_copies(&table) == 4).await;
 }
+
+#[tokio::test]
+async fn a_put_that_hears_no_other_disk_stalls_before_any_copy_has_failed() {
+    let cluster = Cluster::new();
+    let nodes = cluster.workers(4).await;
+    for node in &nodes[1..] {
+        stall(&cluster, node, Duration::from_secs(3600)).await;
+    }
+    let table = Table::new(cluster.open(), 2 * MB);
+    let outcome = nodes[0].store.save(table.id, table.bytes.clone()).await;
+    let error = outcome.unwrap_err();
+    assert!(matches!(error, StoreError::Stalled { .. }), "{error}");
+    assert!(error.to_string().contains("none of the disks"), "{error}");
+}
+
+#[tokio::test]
+async fn a_put_starts_no_spare_for_each_copy_if_all_disks_keep_it_waiting() {
+    let cluster = Cluster::new();
+    let nodes = cluster.workers(9).await;
+    for node in &nodes {
+        cap(&cluster, node, 40_000.0, f64::INFINITY).await;
+    }
+    let (client, table) = (cluster.client().await, Table::new(cluster.open(), 2 * MB));
+    let _pending = client.store.start_save(table.id, table.bytes.clone().into());
+    let drafts = || cluster.files(table.id).len();
+    within(20, "a spare", || drafts() > 3).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    // On a slow machine one may have given way by now, and its draft be still there.
+    assert!(drafts() <= 5, "it is on {} disks", drafts());
+}
