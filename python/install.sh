@@ -9,3 +9,5 @@ export PIP_QUIET=1 PIP_DISABLE_PIP_VERSION_CHECK=1
 # pip would take a wheel of the same version to be installed already.
 (($# == 0)) || .venv/bin/pip uninstall --yes allback
 .venv/bin/pip install "${1:-.}[test]"
+# For the test that installs the wheel anew, which has no network.
+.venv/bin/pip download --dest .venv/wheels cloudpickle
