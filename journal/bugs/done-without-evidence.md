@@ -20,3 +20,4 @@ A worker that finds damage tells the table's home, so the table is missed like a
 
 **Tests.** `a_result_that_no_backup_could_have_spares…`, `a_job_is_not_done_with_a_result_whose_every_copy_is_damaged`, `a_job_that_has_lost_a_table_before_its_first_backup…` and the story `a_job_without_a_backup_is_not_done…`.
 The simulator had missed it since its clients confirmed on a whim, and only with a backup. They now list the tables, and the checker demands that each table of a protected job that is `done` was among those.
+The outside check had missed it since its protected jobs always had a backup, and no object. Its scenario `keepsakes` has both kinds, and empties every disk. With the fixes taken out, all four of its jobs were `done` with a table that could not be read.
