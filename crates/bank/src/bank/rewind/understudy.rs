@@ -70,6 +70,7 @@ pub(in crate::bank) fn take_over(bank: &mut Bank, id: JobId) {
             bank.queues.unpark(id);
         }
         bank.jobs.swap(old, id);
+        crate::bank::windows::announce_rewind(bank);
         bank.end_early(old, Verdict::Cancelled);
         super::note_fate(bank, old);
         super::forget_if_unseen(bank, old);
