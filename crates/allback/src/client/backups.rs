@@ -166,18 +166,20 @@ struct Keeper {
 }
 
 type Step = fn(&Keeper, &mut Pace, JobStatus);
+/// A protected job's era, and how many programs it has been given.
+type Stage = Option<(u64, u64)>;
 
 /// When a thread of a [`Keeper`] is next to act.
 #[derive(Default)]
 struct Pace {
-    /// When its last try ended, how long it is to rest after that, and in which era and with which program that was.
-    rest: Option<(Instant, Duration, Option<(u64, u64)>)>,
+    /// When its last try ended, how long it is to rest after that, and at which stage that was.
+    rest: Option<(Instant, Duration, Stage)>,
     /// When the job was first and last seen to wait for a table, under this id.
     starved: Option<(JobId, Instant, Instant)>,
 }
 
 impl Pace {
-    fn rests(&self, now: Option<(u64, u64)>) -> bool {
+    fn rests(&self, now: Stage) -> bool {
         self.rest.is_some_and(|(since, time, then)| then == now && since.elapsed() < time)
     }
 }
