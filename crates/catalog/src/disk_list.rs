@@ -106,8 +106,9 @@ impl DiskList {
         self.by_disk(disk).is_some_and(|(worker, _)| self.away.contains(&worker.bank))
     }
 
-    pub fn has_a_bank_away(&self) -> bool {
-        !self.away.is_empty()
+    /// Whether a bank is away of whose disks nothing is known.
+    pub fn lacks_a_list(&self) -> bool {
+        self.away.iter().any(|bank| !self.banks.contains_key(bank))
     }
 
     /// The disks whose workers do not answer or whose banks are away, unless they are leaving or given up.

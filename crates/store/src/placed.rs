@@ -15,6 +15,7 @@ use futures_util::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::node::StoreState;
+use crate::patience::Patience;
 use crate::peers::{Exchange, STALLED_AFTER};
 use crate::precedence::Putter;
 use crate::put::{Order, Put, RETRY, other_bytes};
@@ -65,6 +66,21 @@ impl Placed {
 
     /// Tells home of the copies. Gives those that count, if they are too few.
     async fn report(&mut self) -> Result<Option<Vec<Disk>>, StoreError> {
+        let mut patience = Patience::new();
+        loop {
+            self.drop_lost_copies().await;
+            // Home may be down for long, and must not then be told of the copies as they once were.
+            if let Ok(answer) = timeout(FRESH_FOR, self.ask_home()).await {
+                return answer;
+            }
+            if patience.wears_thin() {
+                let table = self.order.table;
+                tracing::warn!("waiting for bank {}, the home of table {table}", table.home());
+            }
+        }
+    }
+
+    async fn drop_lost_copies(&mut self) {
         // Home cannot tell that a disk has come back as it was before the put, or that one at a silent bank has gone.
         if self.seen.elapsed() >= FRESH_FOR {
             self.seen = Instant::now();
@@ -72,6 +88,9 @@ impl Placed {
             let mut answers = answers.into_iter();
             self.disks.retain(|_| answers.next() == Some(true));
         }
+    }
+
+    async fn ask_home(&self) -> Result<Option<Vec<Disk>>, StoreError> {
         let Order { ref node, table, digest, .. } = self.order;
         let copies = Copies { table, digest, disks: self.disks.iter().map(|it| it.id).collect() };
         let outcome = |answer| match answer {

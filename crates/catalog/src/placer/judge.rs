@@ -104,7 +104,7 @@ impl Placer {
         };
         // A new leader knows nothing of the disks at a bank that is away.
         let may_do_with_less =
-            placement.is_informed && growth.until.is_none() && !list.has_a_bank_away();
+            placement.is_informed && growth.until.is_none() && !list.lacks_a_list();
         let suffice = |disks: &[&Disk]| {
             (is_saved(disks) || may_do_with_less && is_served(disks))
                 && !growth.awaits_a_return(disks, placement.copies)

@@ -181,3 +181,14 @@ fn dead_disks_go_off_the_record_of_a_table_in_two_domains() {
     let dropped = Action::Propose(Change::Lost(DiskId(100), vec![table(0)]));
     assert!(bank.wait(Time::from_secs(5)).contains(&dropped));
 }
+
+#[test]
+fn a_bank_that_is_away_keeps_a_cluster_from_shrinking_unless_it_is_known_to_have_no_disk() {
+    let mut bank = Bank::new();
+    bank.disk_list(0..3, |n| n);
+    bank.save(table(0), 1000, [0, 1, 2]);
+    bank.placer.handle_away([BankId(1)]);
+    assert!(!bank.releases_within(0, 10));
+    bank.placer.handle_disk_list(BankId(1), Vec::new());
+    assert!(bank.releases_within(0, 1));
+}

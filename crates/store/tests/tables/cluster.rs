@@ -42,6 +42,9 @@ pub struct Home {
     pub skipped: Time,
     /// The disks of which a source has said that it hears nothing.
     pub unheard: BTreeSet<DiskId>,
+    /// Whether reports of copies are lost, and how many disks the last such one named.
+    pub ignores_saves: bool,
+    pub last_ignored: usize,
     pub placer: Placer,
     stores: BTreeMap<WorkerId, Store>,
     disk_list: BTreeMap<WorkerId, Disk>,
@@ -70,6 +73,8 @@ impl Cluster {
             cut_off: BTreeSet::new(),
             skipped: Time::ZERO,
             unheard: BTreeSet::new(),
+            ignores_saves: false,
+            last_ignored: 0,
             placer: Placer::new(BankId::FIRST, 3, 1, Time::ZERO),
             stores: BTreeMap::new(),
             disk_list: BTreeMap::new(),
@@ -222,7 +227,9 @@ impl Home {
             self.placer.handle_applied(&change, &self.catalog);
         }
         for (from, message) in std::mem::take(&mut *self.inbox.clone().lock()) {
-            if self.rng.f32() >= self.loss && !self.cut_off.contains(&from) {
+            if let (true, ToCatalog::Saved(copies)) = (self.ignores_saves, &message) {
+                self.last_ignored = copies.disks.len();
+            } else if self.rng.f32() >= self.loss && !self.cut_off.contains(&from) {
                 if let ToCatalog::Unheard(_, disk) = message {
                     self.unheard.insert(disk);
                 }

@@ -239,6 +239,25 @@ async fn a_put_replaces_a_copy_whose_disk_has_gone_or_come_back_without_it_befor
 }
 
 #[tokio::test]
+async fn a_put_replaces_a_copy_that_is_lost_while_its_home_does_not_answer() {
+    let cluster = Cluster::new();
+    let (mut nodes, putter) = (cluster.workers(3).await, cluster.client().await);
+    let table = Table::new(cluster.open(), 2 * MB);
+    cluster.home.lock().ignores_saves = true;
+    let pending = putter.store.start_save(table.id, table.bytes.clone().into());
+    within(30, "its report", || cluster.home.lock().last_ignored == 3).await;
+
+    let options = cluster.kill_and_fence(nodes.remove(0));
+    let tables = options.dir.as_ref().unwrap().join("tables");
+    fs::remove_file(tables.join(table.id.to_string())).unwrap();
+    let _back = cluster.start(options).await;
+    within(30, "a report without that copy", || cluster.home.lock().last_ignored < 3).await;
+    cluster.home.lock().ignores_saves = false;
+    pending.await.unwrap();
+    assert_eq!(cluster.sound_copies(&table), 3);
+}
+
+#[tokio::test]
 async fn tiny_tables_take_no_more_than_the_disk_budget() {
     let (cluster, budget) = (Cluster::new(), 100_000);
     let mut nodes = Vec::new();
