@@ -19,4 +19,6 @@ So two disks that really hang still cost only seconds, since a sound one shows h
 
 **Cost.** If a put's disks all hang, and so does its first spare, it waits for 15 s. Two slow copies are replaced one after the other. On busy disks nearly every put still makes its one spare, and a disk with a slow write still refuses new copies as if it hung. Saves have a new reply, `Writing`.
 
+**Our own bug.** If three copies lagged at the same look, two gave way before the first spare had counted. The test then failed in four runs of six, and the figures above were taken with that bug.
+
 **Test.** `a_put_starts_no_spare_for_each_copy_if_all_disks_keep_it_waiting`.

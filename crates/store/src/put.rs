@@ -252,6 +252,10 @@ impl Put {
         if spares(Some(disk), None) <= most {
             return true;
         }
+        // One of those may be a spare, which makes the put more patient once it has begun.
+        if !starting.is_empty() {
+            return false;
+        }
         let still_since = |at: &usize| self.running[*at].seen.1;
         let stillest = (0..self.running.len())
             .filter(|at| still_since(at).elapsed() >= self.patience())
