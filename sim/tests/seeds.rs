@@ -3,7 +3,7 @@
 use std::panic::RefUnwindSafe;
 
 use allback_sim::{
-    ESCROWS, Report, gamble, garbage, garble, interrupt, run_seeds, simulate, weather,
+    ESCROWS, LONG_SAVES, Report, gamble, garbage, garble, interrupt, run_seeds, simulate, weather,
 };
 
 #[test]
@@ -31,6 +31,12 @@ fn every_promise_holds_while_putters_die_before_their_tables_are_saved() {
     assert!(common.iter().all(|&times| times > report.seeds), "{report:#?}");
     let rare = [report.void_escrows, report.given_up_saves];
     assert!(rare.iter().all(|&times| times > report.seeds / 4), "{report:#?}");
+}
+
+#[test]
+fn no_verdict_waits_for_a_save_that_lasts_minutes() {
+    let report = run(10, |seed, trace| simulate(seed | ESCROWS | LONG_SAVES, trace));
+    assert!(report.paid_escrows > report.seeds && report.simulated_ms > 120_000, "{report:#?}");
 }
 
 #[test]
