@@ -14,6 +14,6 @@
 **Cause.** No escrow ends while one around it waits for a save. Each keeps its understudy in memory, with the tables that it came with, and at the end they are paid or made firm a link at a time.
 The only limit was on a worker's unsaved tables, and these were saved.
 
-**Fix.** A line may have 16 open escrows, or fewer if their tables are large, and a bank's may take 64 MiB. Beyond that a put waits for its own save, and opens none. [The decision](../bounding-escrows.md) has the options and the cost.
+**Fix.** A line may have 32 open escrows, or fewer if their tables are large, and a bank's may take 64 MiB. Beyond that a put waits for its own save, and opens none. [The decision](../bounding-escrows.md) has the options and the cost.
 
 **Tests.** `a_put_waits_in_a_line_of_16_escrows` in `end_to_end/early_puts.rs`, two of the escrows' stories, and two in `worker/src/worker/tables.rs`.

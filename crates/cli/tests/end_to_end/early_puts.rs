@@ -350,7 +350,8 @@ fn a_put_waits_once_the_unsaved_bytes_fill_their_window() {
 
 #[test]
 fn a_put_waits_in_a_line_of_16_escrows() {
-    let stuck = Stuck::new("--memory-budget 2GiB");
+    // On such disks each of these tables has a sixteenth of the weight of a full line.
+    let stuck = Stuck::new("--memory-budget 2GiB ALLBACK_DISK_BUDGET=512MiB");
     let [before, after] = ["before", "after"].map(|it| stuck.trace(it));
     let step = |rest, _| vec![Note(before.clone()), Put, Note(after.clone()), Spawn(rest)];
     let job = stuck.submit("job", (0..20).fold(vec![Read], step));
