@@ -6,8 +6,10 @@
 
 **Cause.** Beside a large save, any table of 64 KiB is put early. A worker's early saves took two turns, first come, whatever their job and whoever waited for them.
 
-**Fix.** Each job has its own two turns, and a save that its run waits for needs none. A worker still has at most 32.
+**Fix.** Each job has its own two turns. A worker still has at most 32 saves.
 
-**Cost.** With many jobs, more saves share a link, and each ends later. A descendant on another worker that waits for a table still waits for that job's earlier saves.
+**The first fix had a bug,** which a model found that tested it. A save that its run waited for needed no turn, so 24 could share a link of 2.2 MB/s. Such a job took up to twice as long, and had runs cancelled. That part is undone.
 
-**Test.** `a_save_waits_only_for_those_of_its_job_and_only_until_its_run_waits_for_it` in `node/identity/turns.rs`.
+**Cost.** With many jobs, more saves share a link, and each ends later. A run that waits for a table still waits for its own job's earlier saves.
+
+**Test.** `a_save_waits_only_for_those_of_its_job` in `node/identity/turns.rs`.

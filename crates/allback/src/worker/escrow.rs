@@ -72,7 +72,9 @@ impl Doubts {
     }
 
     fn save_of(&self, table: &Handle) -> Option<&EarlySave> {
-        table.is_doubtful().then(|| self.saves.iter().find(|it| it.table == table.table()))?
+        // After a rewind a table is doubtful again, and its save, which has ended well, says nothing of that.
+        let is_its_save = |it: &&EarlySave| it.table == table.table() && !it.is_needless();
+        table.is_doubtful().then(|| self.saves.iter().find(is_its_save))?
     }
 }
 

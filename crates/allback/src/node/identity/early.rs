@@ -6,11 +6,10 @@ use std::time::{Duration, Instant};
 use allback_protocol::tables::Likeness;
 use allback_protocol::{JobId, TableId};
 use allback_store::{SaveNews, StoreError, Unsaved};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 use super::Identity;
 use super::tables::{ROOM_PATIENCE, SAVE_RETRY};
-use super::turns::Claim;
 use crate::Error;
 
 /// The save of a table whose put has returned. It goes on if this is dropped.
@@ -19,7 +18,6 @@ pub(crate) struct EarlySave {
     pub table: TableId,
     pub len: u64,
     stage: watch::Receiver<Stage>,
-    claim: Claim,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,12 +49,11 @@ impl Identity {
     ) -> EarlySave {
         self.store.offer(table, &unsaved);
         let (node, (tell, stage)) = (self.clone(), watch::channel(Stage::Saving));
-        let (mut ended, claim) = (self.ended.subscribe(), self.early_turns.claim(job));
-        let early_save =
-            EarlySave { table, len: unsaved.bytes().len(), stage, claim: claim.clone() };
+        let (mut ended, turns) = (self.ended.subscribe(), self.early_turns.of(job));
+        let early_save = EarlySave { table, len: unsaved.bytes().len(), stage };
         let save = async move {
             let outcome = tokio::select! {
-                outcome = node.keep_trying(table, &unsaved, &claim, worked.max(ROOM_PATIENCE)) => outcome,
+                outcome = node.keep_trying(table, &unsaved, &turns, worked.max(ROOM_PATIENCE)) => outcome,
                 gone = node.store.announce_save(table) => Err(gone),
             };
             drop(unsaved);
@@ -86,12 +83,12 @@ impl Identity {
         self: &Arc<Self>,
         table: TableId,
         unsaved: &Unsaved,
-        claim: &Claim,
+        turns: &Semaphore,
         patience: Duration,
     ) -> Result<Likeness, StoreError> {
         let began = Instant::now();
         loop {
-            let turn = claim.take_turn().await;
+            let turn = turns.acquire().await;
             let outcome = self.store.save_for_likeness(table, unsaved.bytes().clone()).await;
             drop(turn);
             match outcome {
@@ -112,10 +109,9 @@ impl Identity {
     /// Waits until a save of this worker's has ended, in whatever way.
     pub fn await_early_save(
         self: &Arc<Self>,
-        EarlySave { mut stage, claim, .. }: EarlySave,
+        EarlySave { mut stage, .. }: EarlySave,
         is_wanted: &dyn Fn() -> bool,
     ) -> Result<(), Error> {
-        claim.note_awaited();
         let ended = async { stage.wait_for(|&it| it != Stage::Saving).await.is_ok() };
         self.wait_for_bytes(ended, is_wanted)?.then_some(()).ok_or(Error::Fenced)
     }
