@@ -12,6 +12,7 @@ import stat
 import subprocess
 from collections.abc import Callable
 from contextlib import suppress
+from importlib.machinery import FileFinder
 from pathlib import Path
 from typing import Any
 
@@ -20,13 +21,12 @@ OPENINGS = frozenset(["open", "os.listdir", "os.scandir"])
 # One of a shell's.
 WORD = re.compile(r"""[^\s;|&<>()'"`=]+""")
 
-_copy = ""
+# Its path, if this process has one.
+top = ""
 
 
-def divert_logs(copy: str, is_loading: Callable[[], bool]) -> None:
+def divert_logs(is_loading: Callable[[], bool]) -> None:
     """Has a log beside the code go to the job's own. Any other that an import opens is the client's, and is not emptied."""
-    global _copy
-    _copy = copy
     usual_open, usual_start = logging.FileHandler._open, logging.Handler.__init__
 
     def spare(handler: logging.Handler) -> None:
@@ -76,6 +76,21 @@ def follow_links_in_commands() -> None:
     subprocess.Popen.__init__, os.system = start, system  # type: ignore[method-assign]
 
 
+class Unlisted(FileFinder):
+    """For a folder on the path that has stayed behind. To list it is a use, so that is left until it has the module."""
+
+    def __init__(self, path: str) -> None:
+        if not (is_inside(path) and is_absent(path)):
+            raise ImportError
+        super().__init__(path)
+
+    def find_spec(self, name: str, target: Any = None) -> Any:
+        start = os.path.join(self.path, name.rpartition(".")[2])
+        return (
+            super().find_spec(name) if any(map(os.path.lexists, [start, f"{start}.py"])) else None
+        )
+
+
 def has(copy: str, name: Path) -> bool:
     """Whether that has travelled."""
     return not is_past_a_wire(copy, name) and not is_absent(copy / name)
@@ -83,12 +98,9 @@ def has(copy: str, name: Path) -> bool:
 
 def is_past_a_wire(copy: str, name: Path) -> bool:
     """It goes from the top down, since a path through such a link would be a use."""
-    return any(is_wired(copy / it) for it in [*reversed(name.parents), name])
-
-
-def is_wired(path: str | Path) -> bool:
-    """Whether it is a link that is a placeholder. Those that have travelled have the time of their unpacking."""
-    return os.path.islink(path) and os.lstat(path).st_mtime == 0
+    way = (copy / it for it in [*reversed(name.parents), name])
+    # The links that have travelled have the time of their unpacking.
+    return any(os.path.islink(it) and os.lstat(it).st_mtime == 0 for it in way)
 
 
 def is_absent(path: str | Path) -> bool:
@@ -100,4 +112,4 @@ def is_absent(path: str | Path) -> bool:
 
 
 def is_inside(path: str) -> bool:
-    return bool(_copy) and os.path.abspath(path).startswith(f"{_copy}/")
+    return bool(top) and os.path.abspath(path).startswith(f"{top}/")

@@ -60,7 +60,8 @@ def connect() -> None:
 def serve(types: list[tuple[str, str]]) -> None:
     """Runs the tasks of these names and shapes, until the worker ends this process."""
     global _folder
-    _folder = os.open(".", os.O_PATH)
+    # A worker may have been started in a folder that it cannot enter.
+    _folder = os.open(".", os.O_PATH) if os.access(".", os.X_OK) else -1
     gc.freeze()
     _native.serve(types, run)
 
@@ -78,7 +79,8 @@ def run(
     is_pickle = arguments[:1] == b"\x80"
     process = _context.process
     try:
-        posix.fchdir(_folder)
+        if _folder >= 0:
+            posix.fchdir(_folder)
         if _job.failure or _poison.note[0]:
             _job.check()
         try:
@@ -123,10 +125,6 @@ def run(
         _hindrances.raised.clear()
         # Without this frame. In a variable, the traceback would make a cycle that keeps tables.
         error.with_traceback(error.__traceback__ and error.__traceback__.tb_next)
-        if not _modules.is_shipped and _unshipped.has_older_code():
-            native.stay()
-            _context._kept.clear()
-            _poison.note[0] = 0
         text = "".join(traceback.format_exception(error))
         text = shorten(text.rstrip().encode(errors="backslashreplace"))
         # The worker can show JSON by itself.

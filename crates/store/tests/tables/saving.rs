@@ -239,6 +239,25 @@ async fn a_put_replaces_a_copy_whose_disk_has_gone_or_come_back_without_it_befor
 }
 
 #[tokio::test]
+async fn a_put_replaces_a_copy_that_is_lost_while_its_home_does_not_answer() {
+    let cluster = Cluster::new();
+    let (mut nodes, putter) = (cluster.workers(3).await, cluster.client().await);
+    let table = Table::new(cluster.open(), 2 * MB);
+    cluster.home.lock().ignores_saves = true;
+    let pending = putter.store.start_save(table.id, table.bytes.clone().into());
+    within(30, "its report", || cluster.home.lock().last_ignored == 3).await;
+
+    let options = cluster.kill_and_fence(nodes.remove(0));
+    let tables = options.dir.as_ref().unwrap().join("tables");
+    fs::remove_file(tables.join(table.id.to_string())).unwrap();
+    let _back = cluster.start(options).await;
+    within(30, "a report without that copy", || cluster.home.lock().last_ignored < 3).await;
+    cluster.home.lock().ignores_saves = false;
+    pending.await.unwrap();
+    assert_eq!(cluster.sound_copies(&table), 3);
+}
+
+#[tokio::test]
 async fn tiny_tables_take_no_more_than_the_disk_budget() {
     let (cluster, budget) = (Cluster::new(), 100_000);
     let mut nodes = Vec::new();
@@ -274,4 +293,34 @@ async fn a_repair_tells_home_that_its_target_is_silent_and_yet_goes_on() {
     let disk = successor.store.disk().unwrap().id;
     within(60, "home hears of the silence", || cluster.home.lock().unheard.contains(&disk)).await;
     within(60, "the copy arrives", || cluster.sound_copies(&table) == 4).await;
+}
+
+#[tokio::test]
+async fn a_put_that_hears_no_other_disk_stalls_before_any_copy_has_failed() {
+    let cluster = Cluster::new();
+    let nodes = cluster.workers(4).await;
+    for node in &nodes[1..] {
+        stall(&cluster, node, Duration::from_secs(3600)).await;
+    }
+    let table = Table::new(cluster.open(), 2 * MB);
+    let outcome = nodes[0].store.save(table.id, table.bytes.clone()).await;
+    let error = outcome.unwrap_err();
+    assert!(matches!(error, StoreError::Stalled { .. }), "{error}");
+    assert!(error.to_string().contains("none of the disks"), "{error}");
+}
+
+#[tokio::test]
+async fn a_put_starts_no_spare_for_each_copy_if_all_disks_keep_it_waiting() {
+    let cluster = Cluster::new();
+    let nodes = cluster.workers(9).await;
+    for node in &nodes {
+        cap(&cluster, node, 40_000.0, f64::INFINITY).await;
+    }
+    let (client, table) = (cluster.client().await, Table::new(cluster.open(), 2 * MB));
+    let _pending = client.store.start_save(table.id, table.bytes.clone().into());
+    let drafts = || cluster.files(table.id).len();
+    within(20, "a spare", || drafts() > 3).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    // On a slow machine one may have given way by now, and its draft be still there.
+    assert!(drafts() <= 5, "it is on {} disks", drafts());
 }
