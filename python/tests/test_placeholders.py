@@ -22,6 +22,13 @@ def sh(command):
 """
 
 
+@pytest.fixture
+def tmp_path(tmp_path):
+    """Two levels around a project are outlined, and earlier tests' folders would use up the room for that."""
+    (own := tmp_path / "own").mkdir()
+    return own
+
+
 @pytest.fixture(autouse=True)
 def project(away_from_the_source):
     """A folder `src` that is too large to travel, and in it one that is ignored and so only a link."""
