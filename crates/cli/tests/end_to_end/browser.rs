@@ -3,16 +3,16 @@
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
-use fantoccini::{Client, ClientBuilder, Locator};
-use hyper_util::client::legacy::connect::HttpConnector;
 use serde_json::{Value, json};
-use tokio::runtime::{Builder, Runtime};
 
 use crate::harness::*;
 
+/// The key under which WebDriver names an element.
+const ELEMENT: &str = "element-6066-11e4-a52e-4f735466cecf";
+
 pub struct Browser {
-    client: Client,
-    runtime: Runtime,
+    /// The address under which the driver takes this browser's commands.
+    session: String,
     _driver: Driver,
 }
 
@@ -29,20 +29,19 @@ impl Browser {
         flags.extend(["--disable-component-update", "--disable-dev-shm-usage"]);
         // SAFETY: geteuid touches no memory.
         flags.extend((unsafe { libc::geteuid() } == 0).then_some("--no-sandbox"));
-        let options = [("goog:chromeOptions".into(), json!({ "args": flags }))];
-        let mut builder = ClientBuilder::new(HttpConnector::new());
-        builder.capabilities(options.into_iter().collect());
-        let runtime = Builder::new_current_thread().enable_all().build().unwrap();
-        let client = runtime.block_on(builder.connect(&format!("http://{address}"))).unwrap();
-        runtime.block_on(client.goto(url)).unwrap();
-        Browser { client, runtime, _driver }
+        let wanted = json!({ "alwaysMatch": { "goog:chromeOptions": { "args": flags } } });
+        let sessions = format!("http://{address}/session");
+        let opened = post(&sessions, json!({ "capabilities": wanted })).unwrap();
+        let session = format!("{sessions}/{}", opened["sessionId"].as_str().unwrap());
+        post(&format!("{session}/url"), json!({ "url": url })).unwrap();
+        Browser { session, _driver }
     }
 
     /// The value of a JavaScript expression, in which `all(selector)` lists elements.
     pub fn eval(&self, expression: &str) -> Value {
         let script =
             format!("const all = (s) => [...document.querySelectorAll(s)]; return {expression}");
-        self.runtime.block_on(self.client.execute(&script, Vec::new())).unwrap()
+        self.command("execute/sync", json!({ "script": script, "args": [] })).unwrap()
     }
 
     /// What a reader sees in the elements that match.
@@ -59,9 +58,31 @@ impl Browser {
     /// Moves the pointer there and clicks. The page may be redrawn meanwhile, so it tries again.
     #[track_caller]
     pub fn click(&self, selector: &str) {
-        let click = async || self.client.find(Locator::Css(selector)).await?.click().await;
-        within(60, &format!("{selector} is clicked"), || self.runtime.block_on(click()).is_ok());
+        let click = || {
+            let found =
+                self.command("element", json!({ "using": "css selector", "value": selector }))?;
+            self.command(&format!("element/{}/click", found[ELEMENT].as_str().unwrap()), json!({}))
+        };
+        within(60, &format!("{selector} is clicked"), || click().is_ok());
     }
+
+    fn command(&self, path: &str, body: Value) -> Result<Value, Value> {
+        post(&format!("{}/{path}", self.session), body)
+    }
+}
+
+/// Sends one WebDriver command, and gives the value of its answer or of its refusal.
+fn post(url: &str, body: Value) -> Result<Value, Value> {
+    let mut curl = Command::new("curl");
+    curl.args(["--silent", "--show-error", "--noproxy", "*", "--write-out", "\n%{http_code}"]);
+    curl.args(["--header", "Content-Type: application/json", "--data-raw", &body.to_string(), url]);
+    let output = curl.output().unwrap();
+    if !output.status.success() {
+        return Err(String::from_utf8_lossy(&output.stderr).into());
+    }
+    let (answer, code) = str::from_utf8(&output.stdout).unwrap().rsplit_once('\n').unwrap();
+    let value = serde_json::from_str::<Value>(answer).unwrap()["value"].take();
+    if code == "200" { Ok(value) } else { Err(value) }
 }
 
 /// Takes the browser's processes with it.
