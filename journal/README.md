@@ -74,6 +74,9 @@ All the decisions follow by subject.
 
 ## Tasks and tables
 
+- [One test for "saved"](saved.md), at a table's home, and [where copies come to rest](settling.md).
+- [Bounding escrows](bounding-escrows.md), and [the waits of a cut](cuts-without-waits.md).
+- [What outlasts a rewind](what-outlasts-a-rewind.md).
 - [Backups that are repeated for hours](repeated-backups.md): a cut that deaths do not stir, a place that stays small, and what they cost.
 - [A place for a suspended job](places.md): errands in place of tasks, objects that never change, and two writers without a lock.
 - [A table's id](table-ids.md): unique in all clusters, and the same after a resume.
@@ -146,6 +149,7 @@ All the decisions follow by subject.
 
 ## People and other languages
 
+- [One way in](one-way-in.md) for every form of a Python job, and [what a `--python` worker's processes carry over](unshipped-processes.md).
 - [Python](python.md): how thin a layer can be.
 - [A warm parent](warm-parent.md): fork before the user's imports, and let few import at once.
 - [A job's process](jobs-process.md): one context for all Python tasks, and a hand-over that wakes nobody.
@@ -184,6 +188,8 @@ All the decisions follow by subject.
 
 ## Checking and measuring
 
+- [What testers found](testers.md), set by set.
+- [Where the main job's time goes](where-the-time-goes.md), on 200 and 500 machines.
 - [A model of credit](credit-model.md), with commits and fencing, on every schedule.
 - [The black-box check](black-box-check.md): the promises from outside, and where the check itself was wrong.
 - [Past runs of that check](past-checks.md), with every failure.
@@ -206,4 +212,4 @@ All the decisions follow by subject.
 
 They have [a list of their own](bugs/README.md).
 
-[Work that is in the history, but not in the code](unlanded-work.md) has a list of its own, and a page on [what its port cost](cost-of-the-port.md).
+[Work that is in the history, but not in the code](unlanded-work.md) has a list of its own, and a page on [what its port cost](cost-of-the-port.md). So has [later work that was never released](unreleased/README.md).

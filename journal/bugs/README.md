@@ -523,3 +523,79 @@ Each says what happened, what found it, and what fixed it.
 - [A leftover replica revokes credentials in a restored cluster](leftover-revoked-in-a-restored-cluster.md).
 - [A short outage had a clean-up given up](outage-dropped-a-clean-up.md).
 - [A repair drew broken disks for ever](repair-drew-broken-disks.md).
+- [Another thread gathered the job](another-thread-gathered-the-job.md).
+- [A protected job's place moved, or could never be used](backups-lost-their-place.md).
+- [Busy disks multiplied their copies](busy-disks-multiplied-their-copies.md).
+- [`cancel_scope` took effect only after a save](cancel-waited-for-a-save.md).
+- [A changed folder misled the next task](changed-folder-misled-the-next-task.md).
+- [A client from standard input failed its job](client-from-standard-input-failed.md).
+- [The command dropped the arguments of a set-up](command-dropped-the-arguments-of-a-set-up.md).
+- [A rewind undid what a user had been told was saved](confirmed-change-undone-by-a-rewind.md).
+- [Copies moved to and fro for ever](copies-moved-to-and-fro.md).
+- [A machine removed another's copy from a shared folder](copy-on-a-shared-folder.md).
+- [A client that could not reach one bank kept a job's only cut for ever](cut-off-client-kept-its-cut.md).
+- [A put that was cut off gave up only after 16 s](cut-off-put-stalled-late.md).
+- [One unsaved table froze a whole job for its backup, and hung `suspend`](cut-waited-for-a-save.md).
+- [A database lost the commits in its log](database-lost-its-log.md).
+- [A default path beat the main block's](default-path-beat-the-main-blocks.md).
+- [A protected job was `done` with a table that nobody could read](done-without-evidence.md).
+- [A task was blamed for tables that waited for their saves](early-puts-counted-as-task-memory.md).
+- [After an edit, a Python process outlived its failed runs](edit-kept-a-failed-runs-state.md).
+- [An edited top ran on the workers](edited-top-ran-on-the-workers.md).
+- [With two domains, `status` called every table short](every-table-was-short-in-two-domains.md).
+- [`finish_put` returned before any disk had the table](finish-put-did-not-wait.md).
+- [`get` outlasted its timeout](get-outlasted-its-timeout.md).
+- [A Rust task that was held for memory got `EINTR`](held-task-got-eintr.md).
+- [An import gave a package the worker's environment](import-gave-a-package-the-workers-environment.md).
+- [A worker's import ran with other values](import-ran-with-other-values.md).
+- [An installed prover got a shipped prover's path cut off](installed-prover-got-a-path-from-the-root.md).
+- [With `ship=False`, an installed package's settings were ignored](installed-tasks-lost-their-settings.md).
+- [A task in JSON read another table than it was given](json-task-got-another-table.md).
+- [A protected job went back for ever, for a table in `cx.kept`](kept-table-rewound-for-ever.md).
+- [An integer in a task in JSON was rounded](large-integer-in-json-was-rounded.md).
+- [A module that a task imported was not compared](late-module-was-not-compared.md).
+- [The list of jobs lacked one for each page](list-of-jobs-skipped-some.md).
+- [A lookup by name hid a package](lookup-hid-a-package.md).
+- [After a bank's write-off every backup failed, and the job ran on](lost-table-ended-all-backups.md).
+- [A hold for memory started a waiting run's clock](memory-hold-restarted-a-limit.md).
+- [A module that was loaded by its path kept its old code](module-loaded-by-path-ran-old-code.md).
+- [A new program left a protected job with no way back](new-program-disowned-the-backups.md).
+- [During one long save, a line opened thousands of escrows](nothing-bounded-escrows.md).
+- [Callers that knew a job from before its rewind](old-id-after-a-rewind.md).
+- [One error after an edit failed a sound job](one-error-after-an-edit-failed-a-job.md).
+- [After one kill, workers joined anew without end](one-lost-table-led-to-the-next.md).
+- [A job's own backup had its repeat refused](own-backup-refused-the-repeat.md).
+- [A bank that lost a job's home during a pause ran none of the job](pause-outlasted-its-home.md).
+- [A program found nothing above its folder](program-found-nothing-above-its-folder.md).
+- [A program had its classes twice](program-had-its-classes-twice.md).
+- [A program lost its set-up in joblib](program-lost-its-set-up-in-joblib.md).
+- [A program passed a deadline to its task](program-passed-a-deadline-to-its-task.md).
+- [A program returned a path of the system](program-returned-a-path-of-the-system.md).
+- [A prover got garbage for a count beyond 64 bits](prover-got-garbage-for-a-large-count.md).
+- [A new worker's put waited for the disks, where it lacked only news](put-waited-for-disks-instead-of-news.md).
+- [Python lost the tables of a Rust result](python-lost-a-rust-results-table.md).
+- [A Python task returned, and its worker then waited for the save](python-task-ended-before-its-save.md).
+- [One read-only disk had every put refused](read-only-disk-refused-all-puts.md).
+- [A registration for the user's class stayed behind](registration-for-own-class-stayed-behind.md).
+- [A reinstalled library ran its old code](reinstalled-library-ran-old-code.md).
+- [A drain gave up the last lasting copies](released-into-one-domain.md).
+- [A repair tried only full disks](repair-tried-only-full-disks.md).
+- [A repeated program answered another problem](repeated-program-answered-another-problem.md).
+- [Rust's `run` freed the optimum's table](run-deleted-the-best-offers-table.md).
+- [A job of one task waited for all of another job's saves](save-waited-behind-another-jobs.md).
+- [A table counted as saved on disks that had gone](saved-on-disks-that-had-gone.md).
+- [Second copies filled the lasting disks, and tables were lost with the spot machines](second-copies-filled-the-lasting-disks.md).
+- [Small tables were repaired at 73 a second](small-tables-were-repaired-slowly.md).
+- [A socket did not fit in a process's temporary folder](socket-under-a-long-tmpdir.md).
+- [The solver of a prover's thread read damaged bytes](solver-of-a-thread-read-damage.md).
+- [A tagged variant could not hold a table](tagged-variant-could-not-hold-a-table.md).
+- [A protected job was `done` with "no proof" after a write-off](task-replaced-after-a-write-off.md).
+- [A test of placeholders depended on the tests before it](test-saw-its-siblings.md).
+- [With two domains, no worker left while others joined](two-domains-never-had-enough.md).
+- [An upgrade of an installed package got into a job](upgraded-package-got-into-a-job.md).
+- [A used generator started over](used-generator-started-over.md).
+- [The tasks of a void escrow kept their job from its verdict](void-members-needed-a-worker.md).
+- [`submit --wait` never got a protected job's verdict](waiter-that-had-left-never-confirmed.md).
+- [A withdrawn filter returned](withdrawn-filter-returned.md).
+- [A write to a package's cache stayed behind](write-to-a-cache-stayed-behind.md).
+- [An early table that was written off passed for a saved one](written-off-table-passed-for-saved.md).

@@ -16,4 +16,7 @@ Until then the worker assumed an eighth, which the first table filled exactly. A
 
 **Cost.** Up to two rounds of news, once in a worker's life, and only for a put that would have waited for three disks.
 
+**We did not see that hang ourselves.** The old code passed 260 runs of 260 here, less optimised and on a crowded machine, and the new one 160 of 160. So the cause is inferred, and only the unit test shows it.
+
 **Test.** `a_put_before_the_first_news_waits_for_that_and_not_for_the_disks`. The test that hung is unchanged. The one after it tried five times until it passed, and now tries once.
+So changed, it failed once in 100 runs at a load of 130 on 32 cores, probably since a loan is taken back after a second. It runs with the timed tests, on a quiet machine.

@@ -7,4 +7,4 @@ Its project lay two levels below pytest's folder, so the folders of earlier test
 
 **A wrong guess** was that something outside had walked through the job's copy.
 
-**Fix.** That file's tests get a folder one level deeper, and assert the same. With 250 folders beside it the test fails before, and passes now.
+**Fix.** That file's tests get a folder one level deeper, and assert the same. Beside 150 folders of one to three files the test failed with the same message before, and passes now. Folders of one file each did not show it.

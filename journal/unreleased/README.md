@@ -32,7 +32,10 @@ All are in 9d16dd4c. Its last whole outside check passed 203 of 212 scenarios, a
 | | |
 |---|---|
 | Small fixes | [`EINTR` in a held task](../bugs/held-task-got-eintr.md), [`ready` and a dead worker](../bugs/ready-counts-a-dead-worker.md), [a `submit` that went on after Ctrl-C](../bugs/full-disk-refused-at-once.md), [a failed restart](../bugs/notice-during-a-restart.md) |
+| Tables and rewinds | [A read-only disk](../bugs/read-only-disk-refused-all-puts.md), [a put that was cut off](../bugs/cut-off-put-stalled-late.md), [a socket under a long path](../bugs/socket-under-a-long-tmpdir.md), and [its fixes to rewinds](../what-outlasts-a-rewind.md) |
 | Data | The stopped cluster and the suspended job that bb87b84a wrote |
 | Tools | The guard that cuts `compare/run` off from the network, and [the quicker build](build-time.md) |
+
+Still to be taken are its fixes for stalls beside escrows, for a write-off that fails a job whose escrow was firm, and for a scope that outgrows its limit in a void one, and its four stricter judges in the simulator.
 
 Its shorter manual was not taken, since nearly every page mixes cuts with its features. Its new parts of `check/` all judge those features.
