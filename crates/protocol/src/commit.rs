@@ -372,7 +372,7 @@ pub enum Request {
     Update(JobId, Box<JobOptions>),
     /// Gets [`Reply::Ok`] once the bank knows that this [escrow](crate::escrow) can no longer be void, or [`Refusal::Void`].
     AwaitFirm(EscrowId),
-    /// A run of this job is about to be told that a table was written off. If the job is protected, it goes back.
+    /// A run of this job is about to be told that a table was written off. If the job is protected, it goes back or fails.
     MetLoss(JobId),
 }
 

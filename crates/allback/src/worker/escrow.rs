@@ -90,7 +90,16 @@ impl Context {
             return Some(Doubt::Own(save.clone()));
         }
         if self.label.escrow.is_none() || self.doubts.is_firm {
-            self.with_own_run(|it, run, _| it.call(run).tables.iter().for_each(Handle::end_doubt));
+            // A run from before a rewind may have come with the very table that is lost, and must not vouch for it to others.
+            let may_vouch = !self.is_cancelled();
+            let is_input = self.with_own_run(|it, run, _| {
+                let inputs = &it.call(run).tables;
+                inputs.iter().filter(|_| may_vouch).for_each(Handle::end_doubt);
+                inputs.iter().any(|it| it.table() == table.table())
+            });
+            if is_input {
+                return None;
+            }
         } else if self.doubts.inputs.binary_search(&table.table()).is_ok() {
             return Some(Doubt::Input);
         }

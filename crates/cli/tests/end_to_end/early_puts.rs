@@ -22,7 +22,7 @@ const A_WHILE: Duration = Duration::from_millis(1500);
 
 /// A file that has a line for each run that has come to some point, with its process.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Trace(PathBuf);
+pub struct Trace(pub PathBuf);
 
 /// Does these steps, the later of which use the table of the earlier, or else the one that it came with.
 #[derive(Clone, Serialize, Deserialize)]
@@ -51,8 +51,14 @@ pub enum Step {
     Pause(Vec<Step>),
     Ballast(String),
     Keep,
-    /// Goes on with what this worker has kept, or else puts a table and keeps that.
-    PutUnlessKept,
+    /// Goes on with a new table that contains this one.
+    Wrap,
+    /// Goes on with the table inside this one.
+    Unwrap,
+    /// Does the first steps if this worker has kept a table, or else the others, and goes on with what is kept then.
+    IfKept(Vec<Step>, Vec<Step>),
+    /// As the first step, it names the task's pool.
+    InPool(String),
     /// Goes on with what this worker has kept, or else ends the task.
     TakeKept,
     /// Has many children look for what is kept, and go on with these.
@@ -97,6 +103,10 @@ struct Kept(Mutex<Option<TableRef>>);
 
 impl Task for Early {
     const NAME: &'static str = "early";
+
+    fn pool(&self) -> Option<&str> {
+        if let Some(InPool(pool)) = self.0.first() { Some(pool) } else { None }
+    }
 
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         let Early(steps, mut table) = self;
@@ -147,15 +157,15 @@ impl Task for Early {
                     return cx
                         .after_delay(Duration::from_millis(1), |cx| Early(steps, table).run(cx));
                 }
-                Ballast(_) => {}
-                Keep => *cx.kept::<Kept>().0.lock() = table.clone(),
-                PutUnlessKept => {
-                    let kept = cx.kept::<Kept>();
-                    if kept.0.lock().is_none() {
-                        *kept.0.lock() = Some(cx.put(vec![7; LEN])?);
-                    }
-                    table = kept.0.lock().clone();
+                Ballast(_) | InPool(_) => {}
+                Wrap => table = Some(cx.put_with("outer", table.as_slice())?),
+                Unwrap => table = cx.references(table.as_ref().unwrap())?.pop(),
+                IfKept(then, or) => {
+                    let is_kept = cx.kept::<Kept>().0.lock().is_some();
+                    Early(if is_kept { then } else { or }, None).run(cx)?;
+                    table = cx.kept::<Kept>().0.lock().clone();
                 }
+                Keep => *cx.kept::<Kept>().0.lock() = table.clone(),
                 TakeKept => match cx.kept::<Kept>().0.lock().clone() {
                     None => return Ok(()),
                     kept => table = kept,
@@ -206,7 +216,7 @@ impl Trace {
         file.write_all(format!("{}\n", std::process::id()).as_bytes()).unwrap();
     }
 
-    fn pids(&self) -> Vec<u32> {
+    pub fn pids(&self) -> Vec<u32> {
         let lines = fs::read_to_string(&self.0).unwrap_or_default();
         lines.lines().filter_map(|it| it.parse().ok()).collect()
     }

@@ -10,6 +10,7 @@ use allback::status::Need;
 use allback::{Backups, Client, Error, Job, PlaceError, Refusal, TableRef, Verdict};
 use serde_json::Value;
 
+use crate::early_puts::{Call, Early, Step, Trace};
 use crate::harness::*;
 use crate::tasks::{Do, Gate, pattern};
 use crate::time_limits::lone_worker;
@@ -102,33 +103,105 @@ fn a_job_whose_table_is_lost_goes_back_though_its_client_is_killed_and_two_take_
     within(30, "no table is left", || total(&client, |bank| bank.tables_live) == 0);
 }
 
+/// A protected job that is about to lose its table, and a worker without a disk that will outlive that.
+struct Keeping<'a> {
+    job: Job,
+    client: Client,
+    reader: Gate,
+    machines: Option<[Process; 3]>,
+    _keeper: Process,
+    up: Up,
+    turn: &'a Turn,
+}
+
+fn on_keeper(steps: impl IntoIterator<Item = Step>) -> Vec<Step> {
+    [Step::InPool("keeper".into())].into_iter().chain(steps).collect()
+}
+
+impl Keeping<'_> {
+    /// The job's first task does these `steps` on that worker, and leaves their table to a reader.
+    fn new(turn: &Turn, mut steps: Vec<Step>) -> Keeping<'_> {
+        let up = banks_alone(turn, 1);
+        let (client, reader) = (up.client(), Gate::new(turn, "reader"));
+        let machines = Some(machines(turn, &up, "spot"));
+        let settings =
+            [("ALLBACK_POOL", "keeper"), ("ALLBACK_SLOTS", "4"), ("ALLBACK_STOP_TIMEOUT", "1h")];
+        let _keeper = Process::start(lone_worker(&up).envs(settings));
+        steps.push(Step::Spawn(vec![Step::Wait(reader.clone()), Step::Read]));
+        let backups = Backups::new(turn.path("place"), HOUR).rewind_after(Duration::ZERO);
+        let first = Early(on_keeper(steps), None);
+        let job = client.with_backups(backups).submit("job", &first).unwrap();
+        eventually("the table is saved", || job.status().unwrap().tally.finished == 1);
+        Keeping { job, client, reader, machines, _keeper, up, turn }
+    }
+
+    fn replace_disks(&mut self) {
+        self.machines = None;
+        self.machines = Some(machines(self.turn, &self.up, "new"));
+    }
+
+    fn expect_one_rewind(&self) {
+        self.reader.open();
+        within(60, "it ends or goes back again", || {
+            let status = self.job.status().unwrap();
+            status.verdict.is_some() || status.rewinds > 1
+        });
+        assert_eq!(self.job.status().unwrap().rewinds, 1);
+        assert_eq!(done(&self.job).counters["reads"], 1);
+    }
+}
+
 #[test]
 fn a_job_goes_back_only_once_though_a_worker_has_kept_the_table_that_is_lost() {
-    use crate::early_puts::{Early, Step};
-
     let turn = Turn::take();
-    let up = banks_alone(&turn, 1);
-    let (client, spot, gate) =
-        (up.client(), machines(&turn, &up, "spot"), Gate::new(&turn, "gate"));
-    let _keeper = Process::start(lone_worker(&up).env("ALLBACK_POOL", "keeper"));
-    let read = Step::Spawn(vec![Step::Wait(gate.clone()), Step::Read]);
-    let first = serde_json::to_string(&Early(vec![Step::PutUnlessKept, read], None)).unwrap();
-    let first = allback::DynamicTask::json("early", &first);
-    let backups = Backups::new(turn.path("place"), HOUR).rewind_after(Duration::ZERO);
-    let job = client
-        .with_backups(backups)
-        .submit("job", &first.with_pool(Some("keeper".into())))
-        .unwrap();
-    eventually("the table is saved", || job.status().unwrap().tally.finished == 1);
-    drop(spot);
+    let mut scene = Keeping::new(&turn, vec![Step::IfKept(vec![], vec![Step::Put, Step::Keep])]);
+    scene.replace_disks();
+    scene.expect_one_rewind();
+}
+
+#[test]
+fn a_job_goes_back_only_once_though_a_worker_has_kept_a_lost_table_inside_another() {
+    let (turn, keep) = (Turn::take(), vec![Step::Put, Step::Wrap, Step::Keep]);
+    let mut scene = Keeping::new(&turn, vec![Step::IfKept(vec![], keep), Step::Unwrap]);
+    scene.replace_disks();
+    scene.expect_one_rewind();
+}
+
+#[test]
+fn a_run_from_before_a_rewind_does_not_vouch_for_the_lost_table_that_its_worker_has_kept() {
+    let turn = Turn::take();
+    let [rerun, before, after] = ["rerun", "before", "after"].map(|name| Gate::new(&turn, name));
+    let wait = |gate: &Gate| Step::Wait(gate.clone());
+    let keep = Step::IfKept(vec![wait(&rerun)], vec![Step::Put, Step::Keep]);
+    let straggler = on_keeper([wait(&before), Step::Spawn(vec![]), wait(&after)]);
+    let mut scene = Keeping::new(&turn, vec![keep, Step::Spawn(straggler)]);
+    after.open();
+    before.first_arrival();
+    scene.replace_disks();
+    scene.reader.open();
+    within(60, "the first task runs again", || !rerun.arrived().is_empty());
+    before.open();
+    after.first_arrival();
+    rerun.open();
+    scene.expect_one_rewind();
+}
+
+#[test]
+fn a_rewind_does_not_cancel_a_run_of_another_job_that_has_put_a_table() {
+    let turn = Turn::take();
+    let (gate, runs) = (Gate::new(&turn, "gate"), Trace(turn.path("runs")));
+    let mut scene = Keeping::new(&turn, vec![Step::Put]);
+    scene.replace_disks();
+    // The first of these waits for the save.
+    let emit = || Step::Call(Call::Emit);
+    let steps = [Step::Put, emit(), Step::Note(runs.clone()), Step::Wait(gate.clone()), emit()];
+    let other = scene.client.submit("other", &Early(on_keeper(steps), None)).unwrap();
+    within(60, "its table is saved", || !gate.arrived().is_empty());
+    let before = runs.pids();
+    scene.expect_one_rewind();
     gate.open();
-    let _new = machines(&turn, &up, "new");
-    within(60, "it ends or goes back again", || {
-        let status = job.status().unwrap();
-        status.verdict.is_some() || status.rewinds > 1
-    });
-    assert_eq!(job.status().unwrap().rewinds, 1);
-    assert_eq!(done(&job).counters["reads"], 1);
+    done(&other);
+    assert_eq!(runs.pids(), before);
 }
 
 #[test]

@@ -72,6 +72,11 @@ impl Story {
         Some(pages)
     }
 
+    fn meet_loss_and_carry_on(&mut self, task: &str) {
+        assert_eq!(self.ask(self.find(task).0, Request::MetLoss(self.job)), Reply::Ok);
+        self.run(task, Run::default());
+    }
+
     fn back_up(&mut self) -> Vec<Page> {
         self.try_to_back_up().unwrap()
     }
@@ -438,6 +443,33 @@ fn a_run_that_has_met_a_lost_table_sends_its_job_back_though_it_carries_on() {
     assert_eq!(story.ask(2, Request::MetLoss(story.job)), Reply::Ok);
     story.run_all();
     assert!(story.is_stranded());
+}
+
+#[test]
+fn a_job_fails_if_a_run_meets_a_table_that_was_written_off_before_it_went_back() {
+    for at in 0..3 {
+        let (mut story, backup) = backed_up(at, |_| {});
+        story.write_off_a_disk();
+        story.tell(resumption::Order::Lost(story.job));
+        story.give_up("a");
+        story.rewind(&backup);
+        story.meet_loss_and_carry_on("a");
+        assert!(story.verdict().unwrap().to_string().contains("last went back"));
+        story.expect_nothing_left();
+    }
+}
+
+#[test]
+fn a_run_that_has_met_a_lost_table_fails_a_job_without_a_backup_only_if_that_is_protected() {
+    for at_bank in 0..3 {
+        let jobs = [(Story::protected(|_| {}), "failed"), (Story::with_job(3, 1, |_| {}), "done")];
+        for (mut story, verdict) in jobs {
+            story.run("first", Run::spawning([at(at_bank, "a")]));
+            story.write_off_a_disk();
+            story.meet_loss_and_carry_on("a");
+            assert_eq!(story.verdict().unwrap().word(), verdict);
+        }
+    }
 }
 
 #[test]

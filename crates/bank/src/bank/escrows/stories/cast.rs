@@ -414,7 +414,7 @@ impl Story {
         Mark(mix(self.draws) as u32)
     }
 
-    fn task(&self, name: &str) -> &Task {
+    pub fn task(&self, name: &str) -> &Task {
         let (at, id) = self.find(name);
         self.banks[at].identities.live[&self.worker(at)].tasks.get(&id).unwrap()
     }

@@ -333,7 +333,10 @@ fn a_member_cancels_a_scope_outside_its_escrow_only_if_it_counts() {
     for is_void in [false, true] {
         let (mut story, table) = opened_in_a_scope([at(2, "a"), at(2, "b")]);
         story.run("a", Run { cancels: true, ..Run::default().emitting("proof") });
-        assert!(story.is_known_void("b") && !story.is_known_void("sibling"));
+        assert!(story.is_known_void("b"));
+        let escrow = story.task("b").label().escrow.unwrap();
+        let mut cancelled = story.banks.iter().flat_map(|bank| bank.cancelled.accounts());
+        assert!(cancelled.all(|&it| it == escrow), "no bank may cancel more than the escrow");
         if is_void {
             story.replace_worker(1)
         } else {
