@@ -17,9 +17,6 @@ A run that uses one which its task did not come with asks the table's home. If n
 
 **Cost.** After a rewind, one question for each kept table that is used. A worker may join anew for a table whose copies are only away.
 
-**The fix had a bug,** which a model found that tested it. A running task's own table became doubtful again, its save was taken for one that was given up, and the run was cancelled, in any job. A save that has ended well is now passed over. That has no test yet.
-
-**What is left.** That model also showed that `cx.references` of a kept table never looks at its doubt, and that a run which came with the lost table ends the doubt for its whole worker. After a write-off either can give a wrong `done`.
-"May be lost" should be kept apart from "may be unsaved", and be ended only by the table's home. A kept table that has copies, and has a lost one inside it, is not noticed either.
+**The fix had bugs,** which a model found that tested it. It [cancelled other jobs' runs](rewind-cancelled-other-putters.md), and [a kept table could still pass unasked](done-after-a-lost-table.md), where the rest is listed.
 
 **Test.** `a_job_goes_back_only_once_though_a_worker_has_kept_the_table_that_is_lost` in `end_to_end/rewinds.rs`.

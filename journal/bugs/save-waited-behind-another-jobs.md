@@ -8,7 +8,7 @@
 
 **Fix.** Each job has its own two turns. A worker still has at most 32 saves.
 
-**The first fix had a bug,** which a model found that tested it. A save that its run waited for needed no turn, so 24 could share a link of 2.2 MB/s. Such a job took up to twice as long, and had runs cancelled. That part is undone.
+**The first fix had a bug,** which a model found that tested it: [saves that runs waited for had no bound](awaited-saves-choked-a-link.md). That part is undone.
 
 **Cost.** With many jobs, more saves share a link, and each ends later. A run that waits for a table still waits for its own job's earlier saves.
 

@@ -172,7 +172,8 @@ fn a_run_from_before_a_rewind_does_not_vouch_for_the_lost_table_that_its_worker_
     let turn = Turn::take();
     let [rerun, before, after] = ["rerun", "before", "after"].map(|name| Gate::new(&turn, name));
     let wait = |gate: &Gate| Step::Wait(gate.clone());
-    let keep = Step::IfKept(vec![wait(&rerun)], vec![Step::Put, Step::Keep]);
+    // To wrap the table waits for its save, so that the straggler is in no escrow.
+    let keep = Step::IfKept(vec![wait(&rerun)], vec![Step::Put, Step::Keep, Step::Wrap]);
     let straggler = on_keeper([wait(&before), Step::Spawn(vec![]), wait(&after)]);
     let mut scene = Keeping::new(&turn, vec![keep, Step::Spawn(straggler)]);
     after.open();
