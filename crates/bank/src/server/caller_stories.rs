@@ -10,6 +10,7 @@ use allback_protocol::message::{
 };
 use allback_protocol::status::ReplicaStatus;
 use allback_protocol::summary::{JobSummary, QueueSummary};
+use allback_protocol::tables::{Copies, Digest, FromCatalog, ToCatalog};
 use allback_protocol::wait::{self, Need, Wait};
 use allback_protocol::{BankId, TableId, WorkerId, codec};
 
@@ -127,6 +128,27 @@ pub(super) fn leader_with_a_task() -> Server {
     sent.extend(story.run(2));
     assert!(sent.iter().any(|(_, it)| matches!(it, FromBank::Deliveries { .. })), "{sent:?}");
     story.server
+}
+
+#[test]
+fn a_leader_that_wakes_up_takes_no_word_of_copies_that_has_waited_for_it() {
+    let mut story = Story::new();
+    story.call(1, Role::Worker, Caller::Joining(worker(1)));
+    story.commit(1, Role::Worker, 1, asking(vec![Request::OpenTable]));
+    let digest = Digest { len: 0, checksum: [0; 32], likeness: Default::default() };
+    let copies = Copies { table: TableId::new(BankId::FIRST, 0), digest, disks: Vec::new() };
+    let is_taken = |story: &mut Story| {
+        let message = ToCatalog::Saved(copies.clone());
+        story.send(1, Role::Worker, &ToBank::ForCatalog { home: BankId::FIRST, message });
+        story.run(1).iter().any(|(_, it)| matches!(it, FromBank::Catalog(FromCatalog::Answer(..))))
+    };
+    // A new leader first waits to hear of all disks.
+    assert!((0..400).any(|_| is_taken(&mut story)));
+    assert!(is_taken(&mut story));
+    story.now += 40 * TICK;
+    assert!(!is_taken(&mut story));
+    story.run(10);
+    assert!(is_taken(&mut story));
 }
 
 #[test]

@@ -80,6 +80,10 @@ use crate::{Bank, Halt, Rules};
 
 /// How often leases are counted and other upkeep is done.
 const TICK: Duration = Duration::from_millis(50);
+/// After a pause of this length, what has waited on its links is too old to show that a disk is live.
+const STALE_AFTER: Duration = Duration::from_secs(1);
+/// By then it has read all that, and counted the hang-ups among it.
+const CATCHING_UP: Duration = Duration::from_millis(500);
 /// A smaller change of the wall clock may be only a delay in reading it.
 const LEAST_CLOCK_STEP_MS: u64 = 1000;
 /// A new leader leaves every worker this much of its lease. A cut may have ended just now, and a worker
@@ -187,6 +191,8 @@ pub enum BadSnapshot {
 struct ServerState {
     /// When this replica last knew of a leader that had lasted.
     served_at: Option<Time>,
+    /// Until then it may be reading what was sent while it was paused, in any order of its links.
+    catches_up_until: Time,
     /// How far the wall clock has been set ahead since the start.
     clock_ahead_ms: i64,
     config: ServerConfig,
@@ -212,6 +218,7 @@ impl Server {
         let (links, replicas, leader, need, successors, lineage) = Default::default();
         let state = ServerState {
             served_at: None,
+            catches_up_until: Time::ZERO,
             clock_ahead_ms: 0,
             config,
             bank,
@@ -556,6 +563,9 @@ impl Server {
 
     /// Comes before all that could answer a caller, since the bank may have been [written off](absence) meanwhile.
     fn notice_pause(&mut self, now: Time) {
+        if now >= self.ticked_at + STALE_AFTER {
+            self.state.catches_up_until = now + CATCHING_UP;
+        }
         if now >= self.ticked_at.max(self.woke_at.unwrap_or_default()) + OUTAGE {
             self.woke_at = Some(now);
             if let Some(leader) = &mut self.leader {

@@ -93,6 +93,10 @@ impl Leader {
         message: ToCatalog,
         now: Time,
     ) {
+        // A disk that it names may have gone since. The putter asks its disks again, and repeats it.
+        if matches!(message, ToCatalog::Saved(_)) && now < state.catches_up_until {
+            return;
+        }
         let home = state.bank.directory.successor(home);
         if let Some((table, answer)) = state.bank.contents.answer(&message, &state.bank.catalog) {
             self.pass_to_worker(state, from, FromCatalog::Answer(table, answer), now);
