@@ -599,3 +599,7 @@ Each says what happened, what found it, and what fixed it.
 - [A withdrawn filter returned](withdrawn-filter-returned.md).
 - [A write to a package's cache stayed behind](write-to-a-cache-stayed-behind.md).
 - [An early table that was written off passed for a saved one](written-off-table-passed-for-saved.md).
+- [Saves that runs waited for choked a slow link](awaited-saves-choked-a-link.md).
+- [A protected job was `done` though a task had met a lost table](done-after-a-lost-table.md).
+- [A rewind cancelled a run of another job](rewind-cancelled-other-putters.md).
+- [A paused home confirmed a copy whose disk had gone](paused-home-confirmed-a-lost-copy.md).

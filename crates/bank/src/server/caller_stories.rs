@@ -1,6 +1,6 @@
 //! What a leader tells its callers, when some of them mean harm.
 
-use allback_protocol::commit::{Commit, Request, WorkerDemand};
+use allback_protocol::commit::{Commit, Reply, Request, WorkerDemand};
 use allback_protocol::credential::{Credential, Role};
 use allback_protocol::fleet::Inbox;
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
@@ -134,9 +134,16 @@ pub(super) fn leader_with_a_task() -> Server {
 fn a_leader_that_wakes_up_takes_no_word_of_copies_that_has_waited_for_it() {
     let mut story = Story::new();
     story.call(1, Role::Worker, Caller::Joining(worker(1)));
-    story.commit(1, Role::Worker, 1, asking(vec![Request::OpenTable]));
+    let sent = story.commit(1, Role::Worker, 1, asking(vec![Request::OpenTable]));
+    let table = sent.iter().find_map(|(_, it)| match it {
+        FromBank::Receipt { replies, .. } => match replies[..] {
+            [Reply::Table(table, _)] => Some(table),
+            _ => None,
+        },
+        _ => None,
+    });
     let digest = Digest { len: 0, checksum: [0; 32], likeness: Default::default() };
-    let copies = Copies { table: TableId::new(BankId::FIRST, 0), digest, disks: Vec::new() };
+    let copies = Copies { table: table.unwrap(), digest, disks: Vec::new() };
     let is_taken = |story: &mut Story| {
         let message = ToCatalog::Saved(copies.clone());
         story.send(1, Role::Worker, &ToBank::ForCatalog { home: BankId::FIRST, message });
