@@ -30,7 +30,7 @@ In a further four, 898 repairs failed for silence, and each failure has home shu
 Orders also went on for 8 s to a worker that was gone, while a starved bank was out of reach. Nobody has shown that the bytes could not have moved in time.
 
 **Cost.** A routine repair to a worker that stops answering, but keeps its lease, fails after 10 s and not 1.5 s.
-A put whose worker has just been cut off [stalls after 16 s](../../known/operator/cut_off_put_stalls_late.py), and not 6 s.
+A put whose worker has just been cut off [stalled after 16 s](cut-off-put-stalled-late.md), and not 6 s.
 
 A tester of these fixes [lost 2 to 6 of 100 tables](hand-over-waited-for-cut-successors.md) with 8 s of notice and most successors cut off, and 2 to 19 before them. A table has at most three orders, and probably all went to those.
 

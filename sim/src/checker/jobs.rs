@@ -36,7 +36,7 @@ pub(super) struct Job {
     was_suspended: bool,
     ends_with_client: bool,
     was_deleted: bool,
-    verdict: Option<Verdict>,
+    pub verdict: Option<Verdict>,
     /// Whether this or an account that has taken over from it has had one.
     has_any_verdict: bool,
     announced_at: Time,

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use allback_protocol::link::Time;
+use allback_protocol::status::Verdict;
 use allback_protocol::suspension::records::Page;
 use allback_protocol::suspension::{Audit, LEASE};
 use allback_protocol::{BankId, JobId, TableId};
@@ -64,6 +65,12 @@ impl Checker {
     /// A copy of `old` is being made into `new`, which has had no task yet when this is first said.
     pub fn resuming(&mut self, root: TaskNo, old: JobId, new: JobId) {
         if self.job_of(root) != Some(new) {
+            // A repeat deletes a load that has failed before it was whole, as for its deadline. It never deletes any other job.
+            if let Some(load) = self.job_of(root).filter(|it| self.partial.contains(it))
+                && matches!(self.job(load).verdict, Some(Verdict::Failed { .. }))
+            {
+                self.deleting(load);
+            }
             self.report.resumed += 1;
             self.partial.insert(new);
             self.inherit(old, new);
