@@ -43,7 +43,7 @@ These are the seconds of one run on 32 cores, beside two other builds. Tests' ow
 | 335 timed tests | last but one | 284 in an earlier run | alone, 8 clusters at once |
 | The black-box check | last | 79 in that run | alone |
 
-**What is left is the simulator's processor time.** Its two largest samples take over 3,000 s each, and the machine is never idle until they end. So the aim of 25 minutes is missed, by about five. To draw fewer seeds would be less strict.
+**What is left is the simulator's processor time.** Its largest sample alone takes over 5,000 s, and the machine is never idle until they end. So the aim of 25 minutes is missed, by about five. To draw fewer seeds would be less strict.
 
 | what went wrong on the way | |
 |---|---|

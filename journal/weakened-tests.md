@@ -57,3 +57,10 @@ None of these was promised at 6b514bc1. But 2defbdd0 withdrew its promise togeth
 
 `homes-stranded` failed at first, for two faults of the check that `loans-stranded` shared. Its trial did not record its references, so tables seemed to outlive them once the calm before the outage took over 30 s.
 And its `submit` waited out the outage, since that asks the home of every table which the task contains, so the bystanders ran only afterwards. The tasks now begin before the outage, and the bystanders must end during it.
+
+## With the one test for "saved"
+
+A model that had written none of them read the changes to fault tests. **One is weaker, and is not mended yet.** `--successors` now demands a release only with three well successors. With two, the manual still promises one within 30 s,
+and only the simulator's notice of 10 s prevents it. It should give 30 s there, and demand the release.
+
+The others stand. The store's stand-in now begins a refused put anew, so it would not show a needless refusal. The test of an offer to a frozen job no longer stops its home, and that of a kept table starts its new disks earlier.

@@ -604,3 +604,4 @@ Each says what happened, what found it, and what fixed it.
 - [A rewind cancelled a run of another job](rewind-cancelled-other-putters.md).
 - [A paused home confirmed a copy whose disk had gone](paused-home-confirmed-a-lost-copy.md).
 - [The simulator's judge took a replaced load for a lost job](judge-missed-a-failed-load.md).
+- [A result overtook its run's cost](result-overtook-its-cost.md).

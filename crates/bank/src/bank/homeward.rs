@@ -55,6 +55,10 @@ impl Bank {
             }
         }
         if !report.has_only_counts() {
+            // This may bring the verdict, and the lane for work can overtake what its run has cost so far.
+            if !is_for_scope && escrow.is_none() {
+                report.slot_us = report.slot_us.saturating_add(self.sums.take_cost(account));
+            }
             return channel.push(Lane::Work, &Item::TaskReport(Box::new(report)));
         }
         // Mere counts can wait, and add up meanwhile.

@@ -76,6 +76,12 @@ impl Sums {
         *sum = sum.saturating_add(slot_us);
     }
 
+    /// Gives up what waits here of a job's cost, for a report that leaves sooner.
+    pub fn take_cost(&mut self, job: JobId) -> u64 {
+        let owed = self.by_bank.get_mut(&job.home());
+        owed.and_then(|it| it.slot_us.get_mut(&job)).map_or(0, std::mem::take)
+    }
+
     /// Takes credit that cannot go to its issuer for now.
     fn add_return(&mut self, credit: Return) {
         let (account, issuer, _) = credit.credit();
