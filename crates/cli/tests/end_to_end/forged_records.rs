@@ -110,6 +110,11 @@ async fn ask<T>(
         };
         match timeout(Duration::from_millis(200), answers).await {
             Ok(outcome) => return outcome,
+            // A home is silent while it has yet to hear of a disk, so a putter repeats its question.
+            Err(_) if matches!(message, ToBank::ForCatalog { .. }) => {
+                link.send(&encode(&ToBank::Ping)).await.ok()?;
+                link.send(&encode(message)).await.ok()?
+            }
             Err(_) => link.send(&encode(&ToBank::Ping)).await.ok()?,
         }
     }
