@@ -19,10 +19,10 @@ worker's file, before anything of its run can count. The file is only appended t
 We thought of having every loader compile the kept text. A task with a `version` that writes a module and loads it by its path would then
 run the old one, and nothing would tell. So other loaders read the disk, and the run fails if that differs.
 
-## An earlier job's changes to variables: still open
+## An earlier job's changes to variables
 
-A worker compares the client's variables with those that its import made, and not with what they are now. So
-[a job gets `OPTIONS` as another has left it](../known/programs/earlier_job_changes_the_variables.sh). Shipped jobs and `Program`s have processes of their own.
+A worker compared the client's variables with those that its import made, and not with what they were by then. So
+[a job got `OPTIONS` as another had left it](bugs/job-got-anothers-variables.md). Shipped jobs and `Program`s have processes of their own.
 
 We timed the comparison that each change of job would need, as the least processor time of ten, in a debug build on a shared machine:
 
@@ -39,4 +39,4 @@ We timed the comparison that each change of job would need, as the least process
 | Compare once for each job that a process meets | Jobs that run together still see each other's changes, and those with a cache still restart each other's processes. |
 | A process for each job | It is sound, and is what shipping does. But `cx.kept` would no longer outlast a job, and sticky keys are there for that. |
 
-None was built. The likely cure is to keep a changed process for its own job, and to start another beside it, within a bound on idle processes.
+None of these was built. [The cure](variables-between-jobs.md) keeps a changed process for its own job, and starts another beside it.

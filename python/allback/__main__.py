@@ -4,7 +4,7 @@ import os
 import sys
 from typing import NoReturn
 
-from ._local import COMMAND
+from ._client import COMMAND
 
 
 def main() -> NoReturn:

@@ -80,18 +80,15 @@ async def outcome(call: Pending[T]) -> T:
         del calls.waiting[number]
 
 
-async def on_a_thread(work: Callable[..., T], *first: Callable[[], object]) -> T:
-    """Not on an executor's, for which the program would wait as it exits, even if the cluster is away.
-
-    What comes `first` is called on this thread, once another is free, and gives the work its arguments.
-    """
+async def on_a_thread(work: Callable[[], T]) -> T:
+    """Not on an executor's, for which the program would wait as it exits, even if the cluster is away."""
     loop, turns = asyncio.get_running_loop(), _Calls.here().turns()
     future = Future[T]()
 
     def settle() -> None:
         if future.set_running_or_notify_cancel():
             try:
-                future.set_result(work(*arguments))
+                future.set_result(work())
             except BaseException as error:  # noqa: BLE001
                 future.set_exception(error)
         # The thread keeps its turn though its caller is cancelled. The loop may have been closed.
@@ -100,7 +97,6 @@ async def on_a_thread(work: Callable[..., T], *first: Callable[[], object]) -> T
 
     await turns.acquire()
     try:
-        arguments = [it() for it in first]
         threading.Thread(target=settle, daemon=True).start()
     except BaseException:
         turns.release()

@@ -13,7 +13,17 @@ import traceback
 from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
-from . import _copy, _hashes, _job, _modules, _native, _package_state, _seeds, _settings
+from . import (
+    _copy,
+    _environment,
+    _hashes,
+    _job,
+    _modules,
+    _native,
+    _package_state,
+    _seeds,
+    _settings,
+)
 from ._variables import Variables
 from .errors import AllbackError
 
@@ -25,6 +35,7 @@ class Clean(NamedTuple):
     variables: dict[str, bytes]
     packages: _package_state.Digests
     generators: dict[str, str]
+    reads: set[tuple[str, str, int]]
 
 
 _known: dict[object, Clean] = {}
@@ -113,6 +124,7 @@ def main() -> None:
             _hashes.tidy_environment(seed)
             imports = _modules.Imports(**fields)
             _package_state.note_originals()
+            reads = _environment.follow_reads()
             if copy:
                 _job.import_in(copy, start, imports, {})
             else:
@@ -126,7 +138,7 @@ def main() -> None:
             _settings.restore(pickle.loads(bytes.fromhex(settings)))
             packages = _package_state.after_importing(modules, used) if used else {}
             file.seek(0)
-            pickle.dump((variables.digests, packages, generators), file)
+            pickle.dump((variables.digests, packages, generators, reads), file)
     except BaseException:  # noqa: BLE001
         traceback.print_exc()
         os._exit(1)

@@ -5,22 +5,23 @@ from __future__ import annotations
 import atexit
 import copy
 import json
-import operator
 import os
 import signal
+import subprocess
 import threading
 import time
 import warnings
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
 from functools import partial
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self, TypeVar, Unpack, cast, overload
 
-from . import _job_options, _modules, _native, _pickling, _program, _shipping, _unshipped
+from . import _job_options, _modules, _native, _pickling, _program, _repeats, _shipping, _unshipped
 from ._foreign import ANY_SHAPE, Foreign
 from ._job_options import Deadline, JobOptions, JobUpdate, take_on_failure
 from ._native import TableRef
@@ -33,6 +34,7 @@ from .errors import (
     JobFailed,
     JobStalled,
     JobSuspended,
+    NameTaken,
     NotFound,
     Refused,
 )
@@ -45,13 +47,18 @@ OnFailure = Literal["fail", "park"]
 
 # The latest submission of each `run` that has not returned, by its process, client and thread.
 _runs: dict[tuple[int, Client, int], _Run] = {}
+# The jobs that are awaited, by their process, thread and client, and what says that none is left.
+_waits: dict[object, tuple[threading.Event, dict[object, Job]]] = {}
 # To read variables calls into packages such as z3, which two threads at once would crash.
 _gathering = threading.RLock()
 os.register_at_fork(after_in_child=lambda: globals().update(_gathering=threading.RLock()))
 
+COMMAND = Path(__file__).parent / "bin" / "allback"
+# After so many seconds a bank has missed the client of a `run` anyway.
+CANCEL_WITHIN = 300
 ENDING = signal.SIGTERM, signal.SIGHUP
-# How often a wait looks whether its job has a task that no worker can run.
-LOOK_EVERY = 5.0
+# How often a wait looks whether its job has a task that no worker can run, and at how many jobs at most.
+LOOK_EVERY, LOOK_AT = 5.0, 20
 # Before a pickle, this tells a worker's process that the client hashes texts in another way.
 OTHER_HASHES = b"\x80\x02"
 
@@ -66,6 +73,8 @@ class Client(Tables):
     _ship: bool | StrPath = True
     _data: Sequence[str] = ()
     _options = JobOptions()
+    # How the command reaches its cluster, unless that ends with this program.
+    _flags: Sequence[str] = ()
     # If this is a copy with other options: the client that has made the connection.
     _original: Client | None = None
 
@@ -91,6 +100,8 @@ class Client(Tables):
             raise ValueError("name the cluster's addresses, or set ALLBACK_JOIN")
         credentials = credentials or os.environ.get("ALLBACK_CREDENTIALS")
         self._connect(join, credentials, timeout)
+        keys = [f"--credentials={os.path.abspath(credentials)}"] if credentials else []
+        self._flags = [f"--join={join}", f"--connect-timeout={CANCEL_WITHIN}s", *keys]
         self._choose(ship, data)
 
     def with_job_options(self, **options: Unpack[JobOptions]) -> Self:
@@ -143,7 +154,7 @@ class Client(Tables):
             return submission.result()
 
         try:
-            job = self._start(submit, task, args, kwargs, may_repeat=False)
+            job = self._start(submit, task, args, kwargs, [None])
             status = job.wait()
             return self._collect(job, status)
         except (JobFailed, JobCancelled, JobSuspended):
@@ -243,20 +254,22 @@ class Client(Tables):
         """
         from . import _asyncio
 
-        parks, number = take_on_failure(task, kwargs), int.from_bytes(os.urandom(8))
+        parks = take_on_failure(task, kwargs)
         native = self._taking_options(task, args, kwargs)._native
-        # Sets are ordered by these, which may wait for the cluster.
-        tables = () if isinstance(task, Foreign) else _pickling.dumps((args, kwargs))[1]
-        known = {it: await _asyncio.on_a_thread(partial(native.likeness, it)) for it in tables}
-        gather = partial(self._gather, task, args, kwargs, may_repeat=True, likeness=known.get)
+        known = defaultdict[TableRef, bytes | None](bytes)
+        # Before any other coroutine can change a variable.
+        gather = partial(self._gather, task, args, kwargs, likeness=known.__getitem__)
+        tries = _Tries(gather, (args, kwargs))
+        if known:
+            # A set is ordered by its tables, which only the cluster knows.
+            for it in known:
+                known[it] = await _asyncio.on_a_thread(partial(native.likeness, it))
+            tries = _Tries(gather, (args, kwargs))
         while True:
-            first = await _asyncio.on_a_thread(operator.call, gather)
-            prepare = partial(_native.Pending.submit, native, name, first, parks, number)
-            try:
+            first = await _asyncio.on_a_thread(tries.finish)
+            prepare = partial(_native.Pending.submit, native, name, first, parks, tries.number)
+            with tries.of(first):
                 return Job(self, await _asyncio.outcome(await _asyncio.on_a_thread(prepare)), name)
-            except Fenced:
-                if not _can_be_put_anew(first, args, kwargs):
-                    raise
 
     # Gains: finished goals can be read after the job (not measured). Off in `submit`, since they
     # stay on their bank's disks: 4.2 GB for 100 million. Use it if you will read them. See
@@ -365,17 +378,12 @@ class Client(Tables):
         task: Task[...],
         args: tuple[Any, ...],
         kwargs: dict[str, Any],
-        may_repeat: bool = True,
+        releases: Sequence[int | None] = _repeats.RELEASES,
     ) -> Job:
-        # By this the bank knows a later try, and starts no second job.
-        number = int.from_bytes(os.urandom(8))
+        tries = _Tries(partial(self._gather, task, args, kwargs), (args, kwargs), releases)
         while True:
-            first = self._gather(task, args, kwargs, may_repeat=may_repeat)()
-            try:
-                return submit(first, number)
-            except Fenced:
-                if not _can_be_put_anew(first, args, kwargs):
-                    raise
+            with tries.of(first := tries.finish()):
+                return submit(first, tries.number)
 
     def _submit(
         self,
@@ -399,7 +407,7 @@ class Client(Tables):
         args: tuple[Any, ...],
         kwargs: dict[str, Any],
         *,
-        may_repeat: bool = False,
+        release: int | None = None,
         is_for_a_running_job: bool = False,
         likeness: _pickling.Likeness | None = None,
     ) -> Callable[[], Call]:
@@ -422,23 +430,23 @@ class Client(Tables):
             arguments, read = OTHER_HASHES + arguments, task.program._gather
             return lambda: ship(*read(self._data), (task.name, _program.ANY_SHAPE))
         task, named = checked(task)._newest(), list[object]()
-        _program.refuse_setup(task)
+        _program.refuse_setup(task, is_for_a_running_job)
 
         def note(it: object) -> None:
             if callable(it):
                 named.append(it)
 
         arguments, tables = _pickling.dumps_noting((args, kwargs), note)
-        if may_repeat:
+        if release is not None:
             # Another process may repeat this submission, and must then come to the same bytes.
-            arguments, tables = _pickling.dumps_in_order((args, kwargs), likeness)
+            arguments, tables = _pickling.dumps_in_order((args, kwargs), likeness, release)
         # One that only stands for a task of the workers has no code here.
         if self._ship and task._is_defined:
             folder = None if self._ship is True else self._ship
             given = _shipping.Arguments.of((args, kwargs), named, len(arguments))
             with _gathering:
                 program = _shipping.gather(
-                    task, None if is_for_a_running_job else given, folder, self._data, may_repeat
+                    task, None if is_for_a_running_job else given, folder, self._data, release
                 )
             return partial(ship, *program, task._shipped_type())
         type = task._type_now()
@@ -483,9 +491,33 @@ class Client(Tables):
         self._native: _native.Client = _native.Client(join.split(","), folder, patience)
 
 
-def _can_be_put_anew(first: Call, args: tuple[Any, ...], kwargs: dict[str, Any]) -> bool:
-    """A fence has voided a first task's tables. A program can be put anew, but the caller's cannot."""
-    return bool(first[2]) and not _pickling.dumps((args, kwargs))[1]
+class _Tries:
+    """Those of one submission. It is repeated after a fence, and as each of these `releases` would have made it."""
+
+    def __init__(
+        self,
+        gather: Callable[..., Callable[[], Call]],
+        arguments: object,
+        releases: Sequence[int | None] = _repeats.RELEASES,
+    ) -> None:
+        self._gather, self._arguments, self._earlier = gather, arguments, [*releases[1:]]
+        self.finish = gather(release=releases[0])
+        # By this the bank knows a later try, and starts no second job.
+        self.number = int.from_bytes(os.urandom(8))
+
+    @contextmanager
+    def of(self, first: Call) -> Iterator[None]:
+        try:
+            yield
+        except Fenced:
+            # That has voided the first task's tables. A program can be put anew, but the caller's cannot.
+            if not first[2] or _pickling.dumps(self._arguments)[1]:
+                raise
+        except NameTaken as error:
+            if not self._earlier:
+                why = "with other arguments, code, variables or files. `Client.job` finds it"
+                raise NameTaken(f"{error}, {why}") from None
+            self.finish = self._gather(release=self._earlier.pop(0))
 
 
 class Job:
@@ -507,7 +539,7 @@ class Job:
         Once only parked tasks are left it raises `JobStalled`, or without `check` returns with no verdict.
         """
         limit = None if timeout is None else timedelta(seconds=max(timeout, 0))
-        with self._telling_of_unmatched_tasks():
+        with self._watched():
             text, is_stalled = self._client.wait(self._job, limit)
         return self._judge(JobStatus._of(json.loads(text)), is_stalled, check)
 
@@ -516,7 +548,8 @@ class Job:
         from . import _asyncio
 
         try:
-            status, is_stalled = await _asyncio.verdict(self._client, self._job, timeout), False
+            with self._watched():
+                status, is_stalled = await _asyncio.verdict(self._client, self._job, timeout), False
         except _asyncio.Stalled as stalled:
             status, is_stalled = stalled.status, True
         return self._judge(JobStatus._of(status), is_stalled, check)
@@ -612,25 +645,34 @@ class Job:
         return f"<job {self.name}>"
 
     @contextmanager
-    def _telling_of_unmatched_tasks(self) -> Iterator[None]:
-        ended = threading.Event()
-        threading.Thread(target=self._tell_of_unmatched_tasks, args=[ended], daemon=True).start()
+    def _watched(self) -> Iterator[None]:
+        """A thread looks for trouble meanwhile, since the cluster may be away. One does for all of a loop's waits."""
+        key, wait = (os.getpid(), threading.get_ident(), self._client), object()
+        ended, jobs = _waits.setdefault(key, (threading.Event(), {}))
+        jobs[wait] = self
         try:
+            if len(jobs) == 1:
+                threading.Thread(target=_watch, args=[key[2], ended, jobs], daemon=True).start()
             yield
         finally:
-            ended.set()
+            del jobs[wait]
+            if not jobs:
+                _waits.pop(key)[0].set()
 
-    def _tell_of_unmatched_tasks(self, ended: threading.Event) -> None:
-        """Until the wait has `ended`. It has a thread of its own, since the cluster may be away."""
+
+def _watch(client: _native.Client, ended: threading.Event, jobs: dict[object, Job]) -> None:
+    """Warns once of each that waits for an operator."""
+    warned, unseen = set[object](), list[object]()
+    while not ended.wait(LOOK_EVERY):
         with suppress(AllbackError):
-            while not ended.wait(LOOK_EVERY):
-                needs = [wait["need"] for wait in json.loads(self._client.status())["waits"]]
-                if not any(it in need for need in needs for it in ("Worker", "Backup", "Rewind")):
-                    continue
-                for line in self.explain().splitlines():
-                    if "waiting for an operator" in line:
-                        warnings.warn(f"job {self.name} is {line.strip()}", stacklevel=1)
-                        return
+            needs = [wait["need"] for wait in json.loads(client.status())["waits"]]
+            if any(it in need for need in needs for it in ("Worker", "Backup", "Rewind")):
+                unseen = unseen or [*jobs.copy().keys() - warned]
+                for wait in (unseen.pop() for _ in unseen[:LOOK_AT]):
+                    lines = job.explain().splitlines() if (job := jobs.get(wait)) else []
+                    for line in [it for it in lines if "waiting for an operator" in it][:1]:
+                        warned.add(wait)
+                        warnings.warn(f"job {job and job.name} is {line.strip()}", stacklevel=1)
 
 
 class _Results(Iterator[Any]):
@@ -886,6 +928,13 @@ def _abandon(runs: list[_Run]) -> None:
             thread.start()
         for thread in threads:
             thread.join(max(0, deadline - time.monotonic()))
+    for run, thread in zip(runs, threads, strict=True):
+        # The command outlasts this program, and ends the job once a bank answers.
+        if thread.is_alive() and run.client._flags:
+            line = f'timeout {CANCEL_WITHIN} "$@" </dev/null >/dev/null 2>&1 &'
+            words = str(COMMAND), "cancel", *run.client._flags, "--", run.name
+            with suppress(OSError, RuntimeError):
+                subprocess.run(["sh", "-c", line, "-", *words], start_new_session=True, check=False)
 
 
 class _Run(NamedTuple):

@@ -35,13 +35,13 @@ def send_by_value(script: str) -> None:
             space["_dynamic_class_reduce"] = functools.partial(_reduce_class, usual, script)
 
     if script and type(sys.modules[script]) is ModuleType:
-        _modules.after_import(_is_cloudpickle, register)
+        _modules.after_import(is_cloudpickle, register)
 
 
 def tracked() -> list[Tracked]:
     """In a client: the classes that it has pickled by value."""
     found = []
-    for name in filter(_is_cloudpickle, modules := _modules.loaded()):
+    for name in filter(is_cloudpickle, modules := _modules.loaded()):
         for number, cls in [*_modules.variables(modules[name]).get(TRACKER, {}).items()]:
             if _find(cls.__module__, cls.__qualname__) is cls:
                 found.append(Tracked(name, number, cls.__module__, cls.__qualname__))
@@ -57,10 +57,10 @@ def track(classes: Sequence[Tracked]) -> None:
                 vars(sys.modules[name])[TRACKER][it.number] = cls
 
     if classes:
-        _modules.after_import(_is_cloudpickle, register)
+        _modules.after_import(is_cloudpickle, register)
 
 
-def _is_cloudpickle(module: str) -> bool:
+def is_cloudpickle(module: str) -> bool:
     return module.rpartition(".")[2] == "cloudpickle"
 
 

@@ -62,6 +62,26 @@ def seeded_by(runs: list[_reach.Run], variables: Variables) -> list[str]:
     return sorted(it for it in found if not _reach.is_declared(it, variables))
 
 
+def given_by_imports(
+    variables: Variables, reach: _reach.Reach, used: set[str]
+) -> tuple[set[str], set[tuple[str, int]]]:
+    """The names and the lines from which an import may give a value to a `used` package, which nothing shows later."""
+    keepers = used - sys.stdlib_module_names - _known.OF_THE_PROCESS
+
+    def gives(run: _reach.Run, owners: tuple[str, ...]) -> bool:
+        # A call of a known one is made for its value, if a variable takes that.
+        is_bare = owners in ((), (run.use.name,))
+        met = _packages((_module_of(it, variables) for _, it in run.way if is_bare), variables)
+        return not keepers.isdisjoint([*filter(_known.is_known, met), *_touched(run, variables)])
+
+    tops = reach.imports if keepers else []
+    giving = [it for it in tops if any(gives(run, it[0][0].owners) for run in it[2])]
+    # Conditions and loops fill no variable.
+    giving += [it for it in tops if not it[0][0].owners and any(it[1] == at[1] for at in giving)]
+    lines = {(module, use.line) for uses, module, _ in giving for use in uses}
+    return _reach.names_in((run for it in giving for run in it[2]), variables), lines
+
+
 def refuse_changes(
     variables: Variables,
     runs: list[_reach.Run],
@@ -135,8 +155,9 @@ def _touched(run: _reach.Run, variables: Variables) -> Iterator[str]:
             names = {key for key, _ in run.way if type(key) is str}
             names.update(getattr(it, "__name__", "") for _, it in run.way if type(it) in NAMED)
             yield from [package] * names.isdisjoint(_known.CARRIED.get(package, "").split())
-        elif run.use.kind == "store" and run.use.origin.startswith(package):
-            yield from [package] * ("cache" in str(run.use).lower())
+        elif run.use.kind != "read" and run.use.origin.startswith(package):
+            data = (key for key, it in run.way if hasattr(type(it), "__getitem__"))
+            yield from [package] * ("cache" in str([*data]).lower())
 
 
 def _compiled_setters() -> Iterator[tuple[str, str]]:

@@ -5,12 +5,16 @@ anything that may read the environment. Any other job, and one of a plan up to 7
 """
 
 import hashlib
+import inspect
 import os
 import re
-from collections.abc import Iterator
+import sys
+import traceback
 from pathlib import Path
+from typing import Any
 
 from . import _assignments, _copy, _modules, _poison
+from ._packages import is_installed
 
 # A module says so in its `__stays_behind__` to have its tasks read the worker's.
 NAME = "os.environ"
@@ -19,8 +23,7 @@ OF_TOOLS = re.compile(
     r"(ALLBACK|PYTEST|COV_CORE|COVERAGE|PYDEVD|JPY|KMP)_.*|(GIT_)?PAGER|CLICOLOR(_FORCE)?|FORCE_COLOR"
     r"|\w+_NUM_THREADS|TERM|MPLBACKEND|LC_CTYPE|PYTHONPATH"
 )
-READ = re.compile(r"""(?:environ\.get\(|getenv\(|environ\[|(?=\S+ in \S*environ))["'](\w+)["']""")
-STARRED = re.compile(r"from (\w+)\S* import \*")
+OF_ENVIRON = "os", "collections.abc"
 EXPANDED = re.compile(r"\$\{?(\w+)")
 
 
@@ -42,21 +45,25 @@ def harmless(imports: _modules.Imports) -> dict[str, str]:
     return dict(sorted(found.items()))
 
 
-def passed_on_by_imports(imports: _modules.Imports, packages: set[str]) -> set[str]:
-    """In a client: those whose values the top of a module may give to one of these packages, which nothing shows later."""
-    wanted, reads = set[object](), list[tuple[set[str], str | bytes]]()
-    for module, text in (it for it in _assignments.texts(imports) if it[0] in imports.files):
-        tops, lines = [it for it in _assignments.uses(text) if it.is_at_top], text.splitlines()
-        giving = [it for it in tops if it.origin.partition(".")[0] in packages]
-        if giving or packages & {*STARRED.findall(os.fsdecode(text))}:
-            wanted.update([module], (it.last for it in tops), *(it.owners for it in giving))
-        staying = imports.stays_behind.get(module, ())
-        reads += (({*(it.owners or [module])} - {*staying}, lines[it.line - 1]) for it in tops)
-    names = (name for into, it in reads if into & wanted for name in READ.findall(os.fsdecode(it)))
-    return {it for it in names if not OF_TOOLS.fullmatch(it)}
+def follow_reads() -> set[tuple[str, str, int]]:
+    """In a clean import: notes each that the user's code reads, with the module and the line that have led to it."""
+    reads, usual = set(), os._Environ.__getitem__
+
+    def get(self: Any, name: Any) -> Any:
+        frames = [it for it, _ in traceback.walk_stack(sys._getframe())]
+        callers = (it for it in frames[1:] if it.f_globals.get("__name__") not in OF_ENVIRON)
+        tops = (it for it in frames if not it.f_code.co_flags & inspect.CO_OPTIMIZED)
+        caller, top = next(callers, frames[0]), next(tops, frames[0])
+        if not (is_installed(caller.f_code.co_filename) or OF_TOOLS.fullmatch(os.fsdecode(name))):
+            module = getattr(top.f_globals.get("__spec__"), "name", "")
+            reads.add((os.fsdecode(name), module, top.f_lineno))
+        return usual(self, name)
+
+    os._Environ.__getitem__ = get  # type: ignore[method-assign]
+    return reads
 
 
-def changes(imports: _modules.Imports, more: set[str], texts: Iterator[str]) -> dict[str, bytes]:
+def changes(imports: _modules.Imports, more: set[str], texts: list[str]) -> dict[str, bytes]:
     """In a client: a digest of each that it has changed since its start, and of some `more`.
 
     Of one that is not among the job's `texts` only a byte travels, which fits one guess in 256.
@@ -65,7 +72,10 @@ def changes(imports: _modules.Imports, more: set[str], texts: Iterator[str]) -> 
     changed = {it for it in {*first, *os.environ} if first.get(it) != os.environ.get(it)}
     names = (name for text in texts for name in (text, *EXPANDED.findall(text)))
     named = more | (changed.intersection(names) if changed else set())
-    return {name: _digest(name) if name in named else _hint(name) for name in changed | more}
+    found = {name: _digest(name) if name in named else _hint(name) for name in changed | more}
+    # No variable has such a name, so it can stand for what has been added to one.
+    added = {f"={it}": _digest(it, first.get(it, ""))[: len(found[it])] for it in found}
+    return found | added
 
 
 def restore(harmless: dict[str, str], before_imports: dict[str, str]) -> None:
@@ -75,11 +85,14 @@ def restore(harmless: dict[str, str], before_imports: dict[str, str]) -> None:
 
 def guard(clients: dict[str, bytes], before_imports: dict[str, str], may_read_any: bool) -> None:
     """In a job's process, after its imports."""
-    for name, digest in sorted(clients.items()):
+    for name, digest in sorted(it for it in clients.items() if it[0][:1] != "="):
         is_wanted = digest[1:] or (may_read_any and not OF_TOOLS.fullmatch(name))
         # An import may add its folder to a list of the worker's own, such as `PATH`.
         before, now = before_imports.get(name), os.getenv(name)
         is_extended = before and now and before != now and before in now
+        if is_extended and not OF_TOOLS.fullmatch(name) and (added := clients.get(f"={name}")):
+            has_clients = _digest(name, value=before).startswith(digest)
+            is_extended = has_clients or _digest(name, before).startswith(added)
         # The worker gives each process a temporary folder of its own.
         is_right = digest in (_digest(name), _hint(name)) or is_extended or name == "TMPDIR"
         if is_wanted and not is_right:
@@ -98,10 +111,12 @@ def _first(imports: _modules.Imports) -> dict[str, str]:
     return dict(it.partition("=")[::2] for it in entries if it)
 
 
-def _digest(name: str) -> bytes:
+def _digest(name: str, without: str | None = None, value: str | None = None) -> bytes:
     """It is too short to tell a password from the many others that have it."""
-    value = os.environ.get(name)
+    value = value or os.environ.get(name)
     value = value and value.replace(_copy.top, "")
+    if value and without is not None:
+        value = value.replace(without, "", 1).strip(": ")
     return hashlib.sha256(ascii([name, value]).encode()).digest()[:4]
 
 

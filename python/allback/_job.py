@@ -115,7 +115,7 @@ def load(folder: str, *modules: str) -> list[tuple[str, str]]:
     _poison.part_from_parent()
     os.chdir(folder)
     copy, launch, own = os.path.abspath(COPY), _launch(), _launch(is_own=True)
-    del os.environ[LAUNCH_VARIABLE]
+    _reading.is_mended = "\n" in os.environ.pop(LAUNCH_VARIABLE)
     if not (launch and own):
         may_be_escaped = True
         _load_program(copy, [*modules])
@@ -193,7 +193,8 @@ def _load_clients(copy: str, launch: Launch, secret: bytes) -> None:
     _environment.guard(plan.environment or {}, environment, may_read_any)
     spelling.apply_to_arguments(plan.size)
     _earlier.guard_unlisted_folders(copy)
-    _prepare_for_children(plan.imports.script)
+    _copy.follow_links_in_commands()
+    _cloudpickling.send_by_value(plan.imports.script)
     _cloudpickling.track(plan.tracked_classes)
 
 
@@ -213,6 +214,7 @@ def _load_program(copy: str, modules: list[str]) -> None:
     _enter(copy, folder, [folder])
     if folder:
         _paths.make_equal()
+        _paths.of_folder[:] = os.fsencode(folder).split(b"/")[:0:-1]
         sys.path_hooks.insert(0, _copy.Unlisted)
         _modules.name_of_file = {} if "".join(modules).endswith(".py") else None
     else:
@@ -221,15 +223,11 @@ def _load_program(copy: str, modules: list[str]) -> None:
             origin = os.fsdecode(Path(copy, _paths.ORIGIN).read_bytes())
             _reading.is_trusting = not origin.endswith("/")
     sys.path.insert(0, os.getcwd())
-    _prepare_for_children(_modules.load(modules, _modules.Finder(copy, origin)))
+    _copy.follow_links_in_commands()
+    _modules.load(modules, _modules.Finder(copy, origin))
     _program.set_up(copy)
     if not TASKS:
         sys.exit("error: the program defines no task")
-
-
-def _prepare_for_children(script: str) -> None:
-    _copy.follow_links_in_commands()
-    _cloudpickling.send_by_value(script)
 
 
 def _enter(copy: str, folder: str, path: list[str]) -> None:

@@ -17,13 +17,12 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from . import _native, _output
-from ._client import Client, _close_clients, check_not_loading
+from ._client import COMMAND, Client, _close_clients, check_not_loading
 from .errors import AllbackError
 
 if TYPE_CHECKING:
     from _typeshed import StrPath
 
-COMMAND = Path(__file__).parent / "bin" / "allback"
 LOGS_KEPT = 20
 
 # What ends the processes of each cluster that has not been closed, with the process that has started it.

@@ -35,6 +35,8 @@ main_of_job = ""
 texts: dict[str, bytes] = {}
 # In a `Program`: the name under which each of the user's files has run.
 name_of_file: dict[str, str] | None = None
+# The folder in which each task starts.
+folder = -1
 # The module that was last seen to run as a script, and its file.
 _script: tuple[ModuleType, str] | None = None
 # The name of a script in a child that `multiprocessing` has started anew. It travels as a notebook does.
@@ -192,7 +194,11 @@ class _Loader(SourceFileLoader):
             sys.modules["__main__"] = module
         if self.name == main_of_job:
             module.__name__ = "__main__"
+        before = os.readlink("/proc/self/cwd"), folder
         super().exec_module(module)
+        # No later task repeats the import.
+        if (os.readlink("/proc/self/cwd"), folder) != before:
+            start_tasks_here()
 
     def get_code(self, name: str) -> CodeType:
         """Never from cached bytecode, which can be stale, and has its sets in another order."""
@@ -221,6 +227,12 @@ class _Guards(ast.NodeTransformer):
             node = self.visit(node)
             self.is_in_test = False
         return node
+
+
+def start_tasks_here() -> None:
+    global folder
+    # A worker may have been started in a folder that it cannot enter.
+    folder = os.open(".", os.O_PATH) if os.access(".", os.X_OK) else -1
 
 
 def text_of(file: str) -> bytes:
@@ -436,14 +448,9 @@ def _repeat_in_children(function: Callable[..., None], *args: object) -> None:
         def __reduce__(self) -> tuple[Callable[..., None], tuple[object, ...]]:
             return function, args
 
-    # To import `multiprocessing` here would hide the user's modules that are named like those that it needs.
-    class Watcher:
-        @staticmethod
-        def find_spec(name: str, path: object = None, target: object = None) -> None:
-            if name in ("multiprocessing.popen_spawn_posix", "multiprocessing.popen_forkserver"):
-                from multiprocessing import spawn
+    def add(module: str) -> None:
+        space = variables(sys.modules[module])
+        usual, call = space["get_preparation_data"], {f"allback {id(function)}": Call()}
+        space["get_preparation_data"] = lambda name: usual(name) | call
 
-                usual, call = spawn.get_preparation_data, {f"allback {id(function)}": Call()}
-                spawn.get_preparation_data = lambda name: usual(name) | call
-
-    sys.meta_path.insert(0, Watcher)
+    after_import("multiprocessing.spawn".__eq__, add)

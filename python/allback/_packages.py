@@ -6,7 +6,7 @@ import hashlib
 import os
 import sys
 import sysconfig
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -47,14 +47,18 @@ def own_libraries() -> list[str]:
     return sorted(it for it in mapped if not it.startswith(system) and not is_installed(it))
 
 
-def versions() -> dict[str, str]:
-    """That of each package on this process's path."""
-    found = _distributions(sys.path).items()
-    # One's own is often installed anew under one version. To read the record of every package would be slow.
-    own = {
-        name for name, (_, it) in found if name in sys.modules or (it / "direct_url.json").exists()
-    }
-    return {name: version + (_build(it) if name in own else "") for name, (version, it) in found}
+def versions(imported: Collection[str]) -> dict[str, str]:
+    """That of each package on this process's path. One that a job may use is often installed anew under one version."""
+    tops, found = {it.partition(".")[0] for it in [*sys.modules, *imported]}, {}
+    for name, (version, it) in _distributions(sys.path).items():
+        is_used = (it / "direct_url.json").exists() or tops & _tops(it, it.stat().st_mtime_ns)
+        found[name] = version + (_build(it) if is_used else "")
+    return found
+
+
+@functools.lru_cache(1 << 12)
+def _tops(folder: Path, changed_at: int) -> set[str]:
+    return {file.partition("/")[0].removesuffix(".py") for file, *_ in _record(folder)}
 
 
 def differences(clients: dict[str, str]) -> dict[str, str]:

@@ -28,6 +28,8 @@ FOLDER, ORIGIN = ".allback-folder", ".allback-origin"
 # In a job's process: the paths in the first task's arguments that are spelt otherwise here, and those arguments' size.
 _respelt: dict[str, str] = {}
 size_to_respell = -1
+# In a `Program`: the names in the client's path to its folder, the last first.
+of_folder: list[bytes] = []
 
 
 def absolute(it: object) -> str | None:
@@ -66,11 +68,16 @@ def adopt(text: str) -> str:
 
 
 def respell(text: str) -> str:
-    return _respelt.get(text) or adopt(text)
+    is_lacking = of_folder and absolute(text) and _has_travelled(text) and not os.path.lexists(text)
+    return _copy.top + text if is_lacking else _respelt.get(text) or adopt(text)
 
 
-def names_another_copy(data: bytes) -> bool:
-    return bool(_copy.top) and data.count(MARK) != data.count(os.fsencode(_copy.top.split("/")[-2]))
+def may_need_respelling(data: bytes) -> bool:
+    """Whether it may name another copy, or a program's folder as its client does."""
+    copies = data.count(MARK) if _copy.top else 0
+    if copies and copies != data.count(os.fsencode(_copy.top.split("/")[-2])):
+        return True
+    return bool(of_folder) and all(it in data for it in of_folder)
 
 
 class Spelling:

@@ -8,6 +8,7 @@ import copyreg
 import functools
 import hashlib
 import io
+import marshal
 import pickle
 import pickletools
 from collections.abc import Callable, Sequence
@@ -26,6 +27,7 @@ STEPS_TO_ORDER = 2_000_000, 4
 STEP_BYTES = 256
 # A task or a result of more is refused.
 MAX_PAYLOAD_BYTES = 1 << 20
+NUMBERS = id(int), id(float)
 
 # Gives a hash of what a table holds.
 Likeness = Callable[[TableRef], bytes | None]
@@ -67,13 +69,18 @@ def visit(value: object, see: Callable[[object], None]) -> None:
     visitor.dump(value)
 
 
-def dumps_in_order(value: object, likeness: Likeness) -> tuple[bytes, Sequence[TableRef]]:
-    """Like `dumps`, but slower, and alike in every process, which a set's order is not."""
+def dumps_in_order(
+    value: object, likeness: Likeness, release: int = 0
+) -> tuple[bytes, Sequence[TableRef]]:
+    """Like `dumps`, but slower, and alike for equal values: whatever a set's order, and whichever texts are one object.
+
+    An earlier `release` saw only to the order.
+    """
     data, tables = dumps(value)
-    if len(data) <= MAX_PAYLOAD_BYTES and _has_sets(value, data):
+    if len(data) <= MAX_PAYLOAD_BYTES and (not release or _has_sets(value, data)):
         with suppress(RecursionError, _TooMuch):
             steps = STEPS_TO_ORDER[0] + STEPS_TO_ORDER[1] * len(data)
-            return _Order(steps, likeness).dumps(value)
+            return _Order(steps, likeness, not release).dumps(value)
     return data, tables
 
 
@@ -132,10 +139,26 @@ class _FrozenSet(_Set):
 class _Order:
     """That of the sets in one value. Their members are sorted by digests of their own pickles."""
 
-    def __init__(self, steps: int, likeness: Likeness) -> None:
+    def __init__(self, steps: int, likeness: Likeness, joins: bool) -> None:
         self.likeness = functools.cache(likeness)
         self.sets: dict[int, _Set] = {}
-        self.left = steps
+        self.left, self.joins = steps, joins
+        self._firsts: dict[object, object] = {}
+        self._met: dict[int, tuple[object, object]] = {}
+
+    def joined(self, it: Any) -> object:
+        """The first that was met of the texts or the tuples that are just like it."""
+        if type(it) is tuple and id(it) not in self._met:
+            key = (
+                *(
+                    marshal.dumps(n, 2) if id(type(n)) in NUMBERS else id(self.joined(n))
+                    for n in it
+                ),
+            )
+            self._met[id(it)] = it, self._firsts.setdefault(key, it)
+        if type(it) is str or type(it) is bytes:
+            return self._firsts.setdefault((type(it), it), it)
+        return self._met[id(it)][1] if type(it) is tuple else it
 
     def spend(self, steps: int) -> None:
         self.left -= steps
@@ -186,6 +209,7 @@ class _OrderlyPickler(_Slow):  # type: ignore[misc]
 
     def save(self, value: Any, save_persistent_id: bool = True) -> None:
         self.order.spend(1)
+        value = self.order.joined(value) if self.order.joins else value
         if type(value) in (set, frozenset):
             value = self.order.of(value)
         elif type(value) is pickle.PickleBuffer:

@@ -4,6 +4,7 @@ import ctypes
 import dis
 import functools
 import gc
+import json
 import mmap
 import sys
 from collections.abc import Callable, Collection
@@ -144,6 +145,14 @@ def guard_loops() -> None:
     for name in ("values", "items", "popitem") if _names else ():
         _space_of(dict)[name] = guarded(getattr(dict, name))
         ctypes.pythonapi.PyType_Modified(ctypes.py_object(dict))
+
+
+def guard_json() -> None:
+    """Its compiled encoder asks a value only for its type, and would leave poison to the task's `default`."""
+    usual = json.encoder.c_make_encoder  # type: ignore[attr-defined]
+    json.encoder.c_make_encoder = lambda seen, default, *rest: usual(  # type: ignore[attr-defined]
+        seen, lambda it: _touch(it) if type(type(it)) is Kind else default(it), *rest
+    )
 
 
 def _space_of(cls: type) -> Any:

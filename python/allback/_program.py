@@ -3,13 +3,17 @@
 from __future__ import annotations
 
 import ast
+import importlib
 import os
 import sys
 from collections.abc import Callable, Sequence
+from functools import partial
+from operator import attrgetter
 from pathlib import Path
+from types import FunctionType
 from typing import TYPE_CHECKING, Any, NoReturn, TypeVar
 
-from . import _modules, _native, _pickling, _reading
+from . import _cloudpickling, _modules, _native, _paths, _pickling, _reading, _unshipped
 from ._task import Task
 from .errors import AllbackError
 
@@ -117,16 +121,44 @@ def set_up(folder: str | None) -> None:
         sys.exit(f"error: a program has one `@allback.setup`, but {' and '.join(SETUPS)} have one")
     if given and not SETUPS:
         sys.exit("error: the program has been given arguments, but has no `@allback.setup`")
-    args, kwargs = _reading.loads(given) if given else ((), {})
+    args, kwargs = _reading.loads(given, respell=_paths.respell) if given else ((), {})
     for function in SETUPS.values():
         # With `async` or `yield`, the call has run none of it.
         if function(*args, **kwargs) is not None:
             sys.exit("error: an `@allback.setup` must return nothing, and have no async or yield")
+    if folder and SETUPS:
+        _modules.after_import(_cloudpickling.is_cloudpickle, partial(_pass_on, folder))
 
 
-def refuse_setup(task: Task[...]) -> None:
-    """For a task that is submitted without a `Program`. Its set-up would not run."""
-    if task._module in SETUPS:
+def _pass_on(copy: str, module: str) -> None:
+    """Has a child to which that cloudpickle sends the program's code, as joblib's does, run the set-up before it."""
+
+    def reduce(self: Any, it: Any) -> Any:
+        by_value = usual(self, it)
+        is_named = by_value is NotImplemented and issubclass(type(it), type | FunctionType)
+        if is_named and copy in str(getattr(sys.modules.get(it.__module__), "__file__", "")):
+            return _after_set_up, (copy, [*SETUPS], it.__module__, it.__qualname__)
+        return by_value
+
+    if (pickler := getattr(sys.modules[module], "Pickler", None)) and pickler.__module__ == module:
+        usual, pickler.reducer_override = pickler.reducer_override, reduce
+
+
+def _after_set_up(copy: str, setups: list[str], module: str, path: str) -> object:
+    if "ALLBACK_SHIPPED" in os.environ and not _is_set_up:
+        SETUPS.pop(_modules.SPAWNED_MAIN, None)
+        for it in setups:
+            importlib.import_module(it)
+        set_up(copy)
+    return attrgetter(path)(importlib.import_module(module))
+
+
+def refuse_setup(task: Task[...], mends: bool) -> None:
+    """For a task that is shipped without a `Program`. Its set-up would not run, nor that of a job that it `mends`."""
+    if (
+        SETUPS.keys() & (_unshipped.closure([task._module]) if mends else ())
+        or task._module in SETUPS
+    ):
         file = getattr(sys.modules.get(task._module), "__file__", "prover.py")
         raise AllbackError(
             f"the module of {task.name} has an `@allback.setup`, which only a `Program` runs: "

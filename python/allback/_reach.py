@@ -10,8 +10,9 @@ import re
 import sys
 import time
 import traceback
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
+from itertools import pairwise
 from pathlib import Path
 from types import FunctionType, MethodType, ModuleType
 from typing import Any, ClassVar, NamedTuple
@@ -21,7 +22,7 @@ from ._assignments import Use
 from ._packages import is_installed
 from ._parts import ABSENT
 from ._task import CALLED, TASKS, Task
-from ._variables import Variables
+from ._variables import Variable, Variables
 
 # Code that calls one of these may do anything.
 UNSEEN = frozenset(["eval", "exec", "get_ipython", "import_module", "__import__", "run_path"])
@@ -40,25 +41,29 @@ class Run(NamedTuple):
         return f"`{self.use}` in line {self.use.line} of {self.module}"
 
 
-def since_imports(variables: Variables, clean: dict[str, bytes]) -> list[Run]:
+class Reach(NamedTuple):
+    since_imports: list[Run]
+    # What imports run: the uses at a module's top that fill the same variables, and all that they call.
+    imports: list[tuple[list[Use], str, list[Run]]]
+
+
+def of(variables: Variables, clean: dict[str, bytes]) -> Reach:
     """It errs on the side of too much: it follows names, and knows of no condition."""
     imports, owned = variables.imports, dict[str, list[tuple[Use, str]]]()
     texts = [*_assignments.texts(imports)]
     if "__main__" in imports.typed_in and not any(it == "__main__" for it, _ in texts):
         # A prompt or a pipe has left no text.
         texts.append(("__main__", "exec()"))
-    at_import, roots = list[tuple[Use, str]](), list[tuple[Use, str]]()
-    changed = [variables.all[k] for k, it in variables.digests.items() if clean.get(k, it) != it]
+    tops, roots = dict[tuple[str, object], list[Use]](), list[tuple[Use, str]]()
     for module, text in texts:
         if is_installed(imports.typed_in.get(module) or "/"):
             continue
-        # A worker's import has the file as it is now, and other modules' variables as theirs have left them.
-        inputs = {it.path for it in changed if module not in (it.module, imports.script)}
-        read = (it.last for it in _assignments.uses(text) if it.is_at_top)
-        is_alike = inputs.isdisjoint(read) and _has_its_file(module, imports.files.get(module))
+        has_its_file = _has_its_file(module, imports.files.get(module))
         for use in _assignments.uses(text):
-            if use.is_at_top or not use.owners:
-                (at_import if use.is_at_top and is_alike else roots).append((use, module))
+            if use.is_at_top and has_its_file:
+                tops.setdefault((module, use.owners), []).append(use)
+            elif use.is_at_top or not use.owners:
+                roots.append((use, module))
             # What a statement at the top has called is over, and is no part of the variable that it fills.
             if not use.is_at_top or use.kind in ("read", "given"):
                 for owner in use.owners:
@@ -89,6 +94,15 @@ def since_imports(variables: Variables, clean: dict[str, bytes]) -> list[Run]:
                     unread += owned.get(name, ())
         return runs, seen
 
+    def at_top(uses: list[Use], module: str) -> list[Run]:
+        if any(it.kind == "call" for it in uses):
+            return follow(((it, module) for it in uses), False)[0]
+        return [Run(it, module, way(it, module)) for it in uses]
+
+    of_imports = [(uses, module, at_top(uses, module)) for (module, _), uses in tops.items()]
+    unlike = _reading_changes(of_imports, variables, clean)
+    at_import = [(use, it) for uses, it, _ in of_imports for use in uses if it not in unlike]
+    roots += ((use, it) for uses, it, _ in of_imports for use in uses if it in unlike)
     of_tasks = [it for name in tasks for it in owned.get(name, ())]
     # A function that an import passes on, as in `register(step)`, is as good as decorated.
     passed = (it for it in at_import if it[0].kind == "given" and not it[0].owners)
@@ -106,8 +120,42 @@ def since_imports(variables: Variables, clean: dict[str, bytes]) -> list[Run]:
         named = (it for name in _looked_up(runs, variables) - tasks for it in owned.get(name, ()))
         runs = follow([*roots, *strays, *named], True)[0]
     if any(imports.stays_behind.values()):
-        return [it for it in runs if not is_declared(str(it.use), variables)]
-    return runs
+        runs = [it for it in runs if not is_declared(str(it.use), variables)]
+    return Reach(runs, of_imports)
+
+
+def names_in(runs: Iterable[Run], variables: Variables) -> set[str]:
+    """The variables that they name: by their keys, as `.name` if the holder is unknown, and a whole module as `module.`."""
+    found, modules = set[str](), {id(it): name for name, it in variables.modules.items()}
+    for run in runs:
+        found |= {f"{it}.{run.use.name}" for it in (run.module, "builtins") if run.use.name}
+        for (_, holder), (key, _) in pairwise([*run.way, ("", None)]):
+            name = "" if key in (None, "__dict__") else key
+            if id(holder) in modules or (name and type(holder) is not ModuleType):
+                found.add(f"{modules.get(id(holder), '')}.{name}")
+    return found
+
+
+def is_named(it: Variable, names: Collection[str]) -> bool:
+    return any(name in names for name in (it.key, f"{it.module}.", it.key[it.key.rindex(".") :]))
+
+
+def _reading_changes(
+    tops: list[tuple[list[Use], str, list[Run]]], variables: Variables, clean: dict[str, bytes]
+) -> set[str]:
+    """The modules whose imports may have read what the client had changed in another. A worker's imports come first."""
+    modules = {*variables.imports.files, "builtins"} - {variables.imports.script}
+    keys = {key for key, it in variables.digests.items() if clean.get(key) != it}
+    changed = [it for it in map(variables.all.__getitem__, keys) if it.module in modules]
+
+    def reads_one(module: str, runs: list[Run]) -> bool:
+        # A variable that `from` has taken a changed value into has changed too.
+        taken = (it.use for it in runs if f"{it.module}.{it.use.name}" in keys)
+        names = {f".{(it.origin or it.name).rpartition('.')[2]}" for it in taken}
+        names |= names_in(runs, variables)
+        return any(it.module != module and is_named(it, names) for it in changed)
+
+    return {module for _, module, runs in tops if changed and reads_one(module, runs)}
 
 
 def is_declared(path: str, variables: Variables) -> bool:
@@ -215,8 +263,11 @@ def _stack(
     own = [
         it and not is_installed(at.f_code.co_filename) for it, at in zip(own, frames, strict=True)
     ]
-    callers = zip([False, *own], own, frames, strict=False)
-    is_driven = any(not by and it and at.f_code.co_name != "<module>" for by, it, at in callers)
+    # An event loop runs only what it is given.
+    pairs = zip(own, (it.f_code for it in frames), strict=True)
+    shown = [(it, code.co_name) for it, code in pairs if it or "/asyncio/" not in code.co_filename]
+    callers = pairwise([(False, ""), *shown])
+    is_driven = any(not by and it and name != "<module>" for (by, _), (it, name) in callers)
     # On a thread that has none of the user's code, nothing shows what the others have called.
     is_driven |= not any(own)
     ends, nodes = dict[tuple[str, tuple[str, ...]], int](), list[Any]()

@@ -7,6 +7,7 @@ import copy
 import functools
 import io
 import pickle
+import sys
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import PosixPath, PurePosixPath
@@ -20,8 +21,10 @@ from .errors import AllbackError
 
 # Whether this process runs tasks. A client may well read a result without asking for its hash.
 is_in_job = False
-# Whether an earlier release has begun the running task's job. Those take a stored hash as it is, if texts hash alike.
+# Whether an earlier release has begun the running task's job. Those take a stored hash as it is, unless it is known to be stale.
 is_trusting = False
+# Whether this process runs a job's new program.
+is_mended = False
 
 
 def loads(
@@ -36,10 +39,10 @@ def loads(
 ) -> Any:
     """`main` names the module that is meant by `__main__`.
 
-    The stored hashes of one that `is_trusted` are taken as they are. One that `is_moved` is known to be from a process
+    One that `is_trusted` keeps a stored hash that cannot be judged. One that `is_moved` is known to be from a process
     with other hashes, and gets plain ones anew. One that `is_earlier` gets what the release that wrote it has promised.
     """
-    if not respell and (is_trusted or pickle.STACK_GLOBAL not in data):
+    if not respell and pickle.STACK_GLOBAL not in data:
         return _pickling.loads(data, tables, main)
     fast = _Reader(io.BytesIO(data))
     fast.tables, fast.main = tables, main
@@ -57,9 +60,9 @@ def loads(
             raise AllbackError(slow.why_lost) from error
         raise
     # Those that were made of their hash.
-    made = [] if is_trusted else [it for it in slow.memo.values() if id(it) not in slow.checked]
+    made = [it for it in slow.memo.values() if id(it) not in slow.checked]
     for it, name in stale_among(made, is_earlier):
-        if not has_own_way(type(it)):
+        if not (has_own_way(type(it)) or slow.keeps(it, name)):
             why = _stored_hashes.why(it, name)
             raise _poison.fail(why) if is_in_job else AllbackError(why)
     if slow.why_lost:
@@ -118,7 +121,14 @@ class _Reader(_pickling.Unpickler):
     has_suspects = False
 
     def find_class(self, module: str, name: str) -> Any:
-        found = super().find_class(module, name)
+        try:
+            found = super().find_class(module, name)
+        except ModuleNotFoundError:
+            # The job's new program may be the earlier one's file under another name.
+            found = vars(main := sys.modules["__main__"]).get(name.partition(".")[0])
+            if not is_mended or getattr(found, "__module__", "") != main.__name__:
+                raise
+            found = super().find_class("__main__", name)
         # A function may make an object of any class.
         self.has_suspects |= not issubclass(type(found), type) or _stored_hashes.may_have(found)
         return found
@@ -144,7 +154,7 @@ class _Mender(_Slow):  # type: ignore[misc]
 
     def load_build(self) -> None:
         it, state = self.stack[-2:]
-        if self.is_trusted or not _stored_hashes.may_have(cls := type(it)):
+        if not _stored_hashes.may_have(cls := type(it)):
             return super().load_build()  # type: ignore[no-any-return]
         copied = [it for it in _parts_of(state, 3) if type(it) is int]
         super().load_build()
@@ -175,9 +185,16 @@ class _Mender(_Slow):  # type: ignore[misc]
             # A class that is handed its number gives its default.
             if is_due and name in anew and name in _stored_hashes.among(cls, old | anew):
                 assign(it, {name: anew[name]})
-            else:
+            elif not self.keeps(it, name):
                 assign(it, {name: self._lose(it, name)})
                 _poison.guard(getattr(it, "__dict__", {}), [name])
+
+    def keeps(self, it: object, name: str) -> bool:
+        """Whether it takes a number that it cannot judge, as that job always has. The job's log then says so."""
+        if self.is_trusted and not self.is_in_child:
+            why = _stored_hashes.why(it, name)
+            warnings.warn(f"an earlier release has begun this job, and {why}", stacklevel=1)
+        return self.is_trusted
 
     def _lose(self, it: object, name: str) -> Any:
         self.why_lost = _stored_hashes.why(it, name)
@@ -189,7 +206,11 @@ class _Mender(_Slow):  # type: ignore[misc]
 
     def _remake(self) -> dict[int, dict[str, Any]]:
         again = _Mender(self.data, self.find_class, self.respell)
-        again.is_in_child, again.is_earlier = True, self.is_earlier
+        again.is_in_child, again.is_earlier, again.is_trusted = (
+            True,
+            self.is_earlier,
+            self.is_trusted,
+        )
         again.load()
         return again.remade
 
@@ -198,12 +219,14 @@ class _Mender(_Slow):  # type: ignore[misc]
         fields = self.stack[-1]
         super().load_newobj()
         cls = type(it := self.stack[-1])
-        if self.is_trusted or not (hasattr(cls, "_fields") and _stored_hashes.may_have(cls)):
+        if not (hasattr(cls, "_fields") and _stored_hashes.may_have(cls)):
             return
         copied = {*map(id, numbers_in([fields]))}
         if issubclass(cls, tuple) and (names := _stale(it, copied, self.is_earlier)):
-            lost = {name: self._lose(it, name) for name in names if not has_own_way(cls)}
-            self.stack[-1] = it._replace(**lost) if lost else copy.copy(it)
+            if has_own_way(cls):
+                self.stack[-1] = copy.copy(it)
+            elif not self.keeps(it, names[0]):
+                self.stack[-1] = it._replace(**{name: self._lose(it, name) for name in names})
 
     def load_memoize(self) -> None:
         """This follows each text and each `Path`."""

@@ -38,8 +38,6 @@ ARGUMENTS_CHARACTERS = 300
 # The worker has a pickle begin so if the job's earlier program, which may have had other hashes, has made it.
 OTHER_HASHES = b"\x80\x02\x80"
 
-# The folder in which each task starts.
-_folder = -1
 _brief = reprlib.Repr()
 _brief.maxstring = _brief.maxother = 100
 
@@ -59,9 +57,7 @@ def connect() -> None:
 
 def serve(types: list[tuple[str, str]]) -> None:
     """Runs the tasks of these names and shapes, until the worker ends this process."""
-    global _folder
-    # A worker may have been started in a folder that it cannot enter.
-    _folder = os.open(".", os.O_PATH) if os.access(".", os.X_OK) else -1
+    _modules.start_tasks_here()
     gc.freeze()
     _native.serve(types, run)
 
@@ -72,15 +68,18 @@ def run(
     arguments: bytes,
     tables: Sequence[_native.TableRef],
 ) -> str | None:
-    """Returns its traceback if it fails. Most checks are asked only if they have a reason: each call
-    costs a tenth of what a small task does.
+    """Returns its traceback if it fails. Without a `name`, the worker asks whether another job may have this process.
+
+    Most checks are asked only if they have a reason: each call costs a tenth of what a small task does.
     """
+    if not name:
+        return _unshipped.changed_module()
     # No JSON begins as a pickle does.
     is_pickle = arguments[:1] == b"\x80"
     process = _context.process
     try:
-        if _folder >= 0:
-            posix.fchdir(_folder)
+        if _modules.folder >= 0:
+            posix.fchdir(_modules.folder)
         if _job.failure or _poison.note[0]:
             _job.check()
         try:
@@ -93,7 +92,7 @@ def run(
             if not is_pickle:
                 args, kwargs = from_json(arguments)
             elif len(arguments) == _paths.size_to_respell or (
-                _paths.MARK in arguments and _paths.names_another_copy(arguments)
+                b"/" in arguments and _paths.may_need_respelling(arguments)
             ):
                 args, kwargs = _read(arguments, tables, script, _paths.respell)
             elif tables or pickle.STACK_GLOBAL in arguments:

@@ -24,7 +24,7 @@ GENERATORS: dict[str, Callable[[Any], tuple[int, ...]]] = {
     "sympy.core.random": lambda it: it.rng.getstate()[1],
 }
 SETTERS = "seed", "setstate", "set_state", "set_bit_generator"
-A_CALL = re.compile(rf"\b({'|'.join(SETTERS)})\(".encode())
+A_CALL = re.compile(rf"\b({'|'.join(SETTERS)})(\(| as )".encode())
 
 # In a job's process: the state of each generator that lacks its client's seed.
 unseeded: dict[str, tuple[int, ...]] = {}

@@ -108,6 +108,10 @@ class State:
     of_hashes: Collection[str] = ()
     # If the job's code can tell poison from its value in a loop: by which words, or in which unknown packages.
     loops: Collection[str] = ()
+    # The variables whose values an import may have given to a package.
+    given_by_imports: Collection[str] = ()
+    # Whether the job has a package whose compiled code may go through a dictionary.
+    hands_on: bool = False
 
     def __post_init__(self) -> None:
         self.knows_sympy = self.knows_views = True
@@ -165,7 +169,9 @@ class State:
         )
         state.given_paths = sorted(filter(_paths.absolute, given or ()))
         words = words | variables.words
-        state.loops = (words & TELLS) | {it for it in used if not _known.is_known(it)}
+        unknown = {it for it in used if not _known.is_known(it)}
+        state.loops = (words & TELLS) | unknown
+        state.hands_on = bool(unknown - sys.stdlib_module_names - {"z3"}) or "pandas" in used
         is_open = state.loops or words & FINDS_ATTRIBUTES
         finds_any = words & {*FINDS_BY_TEXT, f"import {variables.imports.script}"}
         state.looked_up = {
@@ -214,6 +220,8 @@ class State:
             self.needs,
         )
         unsteady = {key: _why_unsteady(here, cause) for key, cause in causes.items()}
+        for key in (it for it in unsteady if it in self.given_by_imports):
+            raise AllbackError(f"an import may give `{key}` to a package, and {unsteady[key]}")
         texts = here.digester.texts_in_copy
         # Such a folder is given to a task for its output more often than it is compared.
         files = (it for it in here.imports.files.values() if isinstance(it, str))
@@ -235,7 +243,8 @@ class State:
         now, poisons = here.all | {it.key: it for it in sent}, dict[int, object]()
         if self.knows_views:
             receiver.refuse_hashes(now, self.of_hashes if as_client else ())
-            receiver.guard_parts(self.looked_up)
+            receiver.guard_parts(self.looked_up, self.hands_on)
+            _poison.guard_json()
         lost = {
             key: receiver.lost[cause] for key, cause in spread(receiver.lost, self.needs).items()
         }
@@ -453,7 +462,7 @@ class _Receiver(pickle.Unpickler):
                 if is_named or any(abs(number) >= _stored_hashes.WHOLE for number in numbers):
                     self.lost[key] = f"`{key}` {OTHER_HASHES}"
 
-    def guard_parts(self, looked_up: Collection[str]) -> None:
+    def guard_parts(self, looked_up: Collection[str], hands_on: bool) -> None:
         """Has a task fail where it looks up a mark: by its own name if it must use that, and otherwise by its variable's."""
         # A loop over one that exists already asks its dictionary for nothing.
         views = (
@@ -472,6 +481,10 @@ class _Receiver(pickle.Unpickler):
             if is_plain and ("__module__" not in holder or "__name__" in holder):
                 named = {
                     k: marks[id(v)] for k, v in holder.items() if id(v) in marks and type(k) is str
+                }
+                # Such code would pass over poison, where it takes the client's text.
+                named = {
+                    k: v for k, v in named.items() if not hands_on or type(v.value) is not _Refused
                 }
                 holder.update({name: poison(it.why) for name, it in named.items()})
                 _poison.guard(holder, named.keys() & looked_up if "__spec__" in holder else named)

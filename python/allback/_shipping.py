@@ -12,8 +12,8 @@ import sys
 import zipfile
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
-from itertools import chain
 from pathlib import Path
 from types import FunctionType
 from typing import TYPE_CHECKING, NamedTuple
@@ -36,6 +36,7 @@ from . import (
     _paths,
     _pickling,
     _reach,
+    _repeats,
     _seeds,
     _settings,
     _unshipped,
@@ -53,8 +54,6 @@ if TYPE_CHECKING:
 # Among the flags of a zip file's member.
 ENCRYPTED = 1
 CALLED = FunctionType, CACHE, Task
-# Code with one of these words may depend on the command line.
-READS_ARGUMENTS = frozenset(["argv", "parse_args", "parse_known_args", "parse_intermixed_args"])
 
 
 class Arguments(NamedTuple):
@@ -84,9 +83,9 @@ def gather(
     given: Arguments | None,
     folder: StrPath | None,
     data: Sequence[str],
-    may_repeat: bool,
+    release: int | None,
 ) -> tuple[_native.Program, bytes]:
-    """The program, and a digest by which a repeated `submit` is known. A running job's arguments are not `given`."""
+    """The program, and a digest by which a `release` knows a repeat, if there can be any. A running job's arguments are not `given`."""
     for library in _packages.own_libraries():
         if (path := library.removesuffix(" (deleted)")) != library and os.path.exists(path):
             raise AllbackError(f"{path} has been rebuilt since it was loaded: restart this program")
@@ -109,7 +108,7 @@ def gather(
     files = program.digest(True)
     variables = Variables(imports)
     guess = partial(_effects.may_be_used, variables)
-    clean, packages, generators = _clean.of(imports, files, (program, start), used=guess)
+    clean, packages, generators, reads = _clean.of(imports, files, (program, start), used=guess)
     variables.digest(clean)
     # A notebook or a script's main block may hold anything, so only what the job's code names is taken.
     whole = {*imports.files, *imports.hand_made} - {imports.script}
@@ -129,10 +128,10 @@ def gather(
     _add(program, late.files.values())
     found = sorted(filter(_can_be_imported, variables.imported))
     used = _effects.used_by_job(variables, words, arguments.named)
-    runs = _reach.since_imports(variables, clean)
-    keepers = used - sys.stdlib_module_names - _known.OF_THE_PROCESS
-    is_checked = not _reach.is_declared(_environment.NAME, variables)
-    passed_on = _environment.passed_on_by_imports(imports, keepers if is_checked else set())
+    reach = _reach.of(variables, clean)
+    given_names, lines = _effects.given_by_imports(variables, reach, used)
+    is_checked, runs = not _reach.is_declared(_environment.NAME, variables), reach.since_imports
+    passed_on = {name for name, module, line in reads if is_checked and (module, line) in lines}
     seeded = _effects.seeded_by(runs, variables)
     settings, carried = _settings.here(variables, words - passed_on, seeded)
     for module, digest in generators.items():
@@ -149,21 +148,29 @@ def gather(
     _effects.refuse_changes(variables, runs, used, carried, clean_packages())
 
     digests = variables.digests
-    if may_repeat and any(digests.get(key) != it for key, it in clean.items()):
+    if release is not None and any(digests.get(key) != it for key, it in clean.items()):
         # A start time must not make the next run of a script another job.
         again = _clean.of(imports, files, (program, start), turn=1).variables
         unsteady = spread((key for key in clean if again.get(key) != clean[key]), variables.needs)
         digests = {key: it for key, it in digests.items() if key not in unsteady}
+    if release == _repeats.D30D071B:
+        earlier = Variables(replace(imports, as_main=False))
+        earlier.parts.knows_views = False
+        earlier.digest(variables.digests)
+        digests = {key: it for key, it in earlier.digests.items() if key in digests}
     libraries = {name: _packages.digest(name) for name in imports.libraries}
     identity = [
         program.digest(False),
         sorted(digests.items()),
         libraries,
-        *_outside(imports, words),
+        *_repeats.outside(imports, words),
     ]
     sent = {it.steps[-1][1] for it in settings if it.module == "os"}
     harmless = {k: v for k, v in _environment.harmless(imports).items() if k not in passed_on}
     identity += [*_settings.chosen(settings), *(it for it in harmless.items() if it[0] not in sent)]
+    named = [*arguments.texts, *_lookups.texts_in(variables.all[key].value for key in reached)]
+    if release == _repeats.TODAY:
+        identity.append({"data": _repeats.data(program, imports, words, used, named)})
 
     launch = _job.Launch(
         _job.runtime(),
@@ -175,20 +182,21 @@ def gather(
     # Those that no code names must not make it another job.
     variables.digest_flags()
     state = State.of(variables, clean, reached, words, used, given and given.texts)
-    versions, values = _packages.versions(), (variables.all[key].value for key in reached)
-    named = chain(words, arguments.texts, _lookups.texts_in(values))
+    state.given_by_imports = [
+        k for k, it in variables.all.items() if _reach.is_named(it, given_names)
+    ]
     plan = _job.Plan(
         imports,
         state,
         start,
         [*sys.argv],
-        versions,
+        _packages.versions(imported),
         libraries,
         found,
         sorted(arguments.absolute_paths),
         late,
         settings,
-        _environment.changes(imports, passed_on, named),
+        _environment.changes(imports, passed_on, [*words, *named]),
         arguments.size,
         (),
         _cloudpickling.tracked(),
@@ -227,17 +235,6 @@ def _can_be_imported(name: str) -> bool:
     with suppress(ImportError, ValueError):
         return bool(importlib.util.find_spec(name))
     return False
-
-
-def _outside(imports: Imports, words: set[str]) -> list[object]:
-    """What tells two jobs apart besides their files and variables, if their code has these `words`."""
-    found: list[object] = []
-    # A notebook has another command line after each restart.
-    if words & READS_ARGUMENTS and "ipykernel" not in sys.modules:
-        found += sys.argv[1:]
-    if os.getcwd() not in imports.path[0][:1]:
-        found.append({"folder": os.getcwd()})
-    return found
 
 
 def _add(program: _native.Program, paths: Iterable[str]) -> None:

@@ -25,7 +25,7 @@ from typing import Any
 
 from . import _clean, _code, _modules, _packages, _reading
 from ._task import TASKS, Task, modules_with_tasks
-from ._variables import Variables
+from ._variables import Variable, Variables
 from .errors import AllbackError
 
 # How the proof of a first task ends, that of any other, and that in a job which an earlier release has begun. A pickle
@@ -43,6 +43,8 @@ _imported: Digests = {}
 _imported_late: Digests = {}
 # Each object of those variables with its first digest, by its address.
 _as_imported: dict[int, tuple[object, bytes]] = {}
+# The modules of each import, with the digests of their variables just after it.
+_unchanged: list[tuple[Variables, dict[str, dict[str, bytes]]]] = []
 _began_ns = _checked_ns = time.time_ns()
 # When each file had last changed, by the clock of its file system, which may be ahead.
 _stamps: dict[str, int] = {}
@@ -128,8 +130,9 @@ def load(modules: list[str]) -> None:
     for task in TASKS.values():
         task._type = task._type_now()
     _keep_texts(len(_modules.texts))
-    _imported.update(_by_module(_views(), None, _as_imported))
+    _imported.update(_by_module(views := _views(), None, _as_imported))
     _modules.after_import(lambda name: name not in sys.modules, _note_late_import)
+    _note_variables(views[0])
     _may_read_anew = has_read_anew
     _touched()
 
@@ -166,9 +169,38 @@ def _note_late_import(name: str) -> None:
     """Digests the modules that tasks have imported, before a task can change them."""
     file = getattr(sys.modules.get(name), "__file__", None)
     if isinstance(file, str) and (file in _packages.texts or not _packages.is_installed(file)):
-        for module, digests in _by_module(_views(), None, _as_imported).items():
+        for module, digests in _by_module(views := _views(), None, _as_imported).items():
             _imported_late[module] = [*{*digests, *_imported_late.get(module, ())}]
         _compare.cache_clear()
+        _note_variables(views[0])
+
+
+def changed_module() -> str | None:
+    """In a worker: one whose variables are no longer as imports have left them. No other job must get those."""
+    for variables, first in _unchanged:
+        variables.list_anew()
+        for module in (it for it in first if _digest_of(variables, it) != first[it]):
+            return module
+    return None
+
+
+def _note_variables(variables: Variables) -> None:
+    """Those of the modules that are new."""
+    variables.ignore_caches()
+    new = variables.modules.keys() - {it for _, first in _unchanged for it in first}
+    _unchanged.append((variables, {it: _digest_of(variables, it) for it in new}))
+
+
+def _digest_of(variables: Variables, module: str) -> dict[str, bytes]:
+    variables.start_over()
+    variables.digest(it.key for it in _own(variables, module) if it.kind != "subclasses")
+    return variables.digests
+
+
+def _own(variables: Variables, module: str) -> list[Variable]:
+    """A package has a variable for each of its modules that happens to be imported."""
+    own = [it for it in variables.all.values() if it.module == module]
+    return [it for it in own if sys.modules.get(it.key, own) is not it.value]
 
 
 @functools.lru_cache(1)
@@ -238,7 +270,8 @@ def _compare(proof: bytes, files: int) -> str | None:
             raise AllbackError(
                 f"the variables of the module {name} differ between the client and this worker, as "
                 f"by a command line, the environment, PYTHONHASHSEED, another import or, if a "
-                f"task imports it, an earlier task. {RESTART}"
+                f"task imports it, an earlier task. {RESTART}. One that may differ goes into its "
+                "`__stays_behind__`"
             )
     return script or None
 
@@ -304,10 +337,11 @@ def _by_module(views: list[Variables], keys: set[str] | None, first: dict[int, A
     digests = {}
     for variables in views:
         for module in (variables.modules.keys() & variables.imports.files) - _imported.keys():
-            own = [it for it in variables.all.values() if it.module == module]
-            own = [it for it in own if keys is None or it.key in keys]
-            # A package has a variable for each of its modules that happens to be imported.
-            own = [it for it in own if sys.modules.get(it.key, own) is not it.value]
+            own = [it for it in _own(variables, module) if keys is None or it.key in keys]
+            # A client and a worker may have a package in different places.
+            file = str(variables.imports.files[module])
+            place = file.rpartition(f"/{module.replace('.', '/')}")[0]
+            variables.copy = place if _packages.is_installed(file) else ""
             variables.start_over()
             variables.digest(it.key for it in own)
             now = variables.digests

@@ -106,10 +106,7 @@ class Variables:
         self.parts = Parts({*names, "__main__"}, self.named)
         self._builtins = _modules.added_to_builtins()
         self._name_what_is_installed()
-        self.all: dict[str, Variable] = {}
-        self.staying: set[str] = set()
-        self._attributes: dict[str, list[str]] = {}
-        self._list()
+        self.list_anew()
         self._descriptions: dict[int, Callable[[Any], Any] | None] = {}
         # What the code that has been met imports, and the attributes that it names.
         self.words: set[str] = set()
@@ -133,6 +130,10 @@ class Variables:
                 self.digester.claim(key, it.value)
                 # From Python 3.12 on, annotations may have a class's own dictionary in their closure.
                 self.digester.claim(key, gc.get_referents(vars(it.value))[0])
+
+    def ignore_caches(self) -> None:
+        """The calls that a `functools.cache` remembers."""
+        self._descriptions[id(_parts.CACHE)] = lambda it: [it.__wrapped__]
 
     def digest(self, keys: Iterable[str]) -> None:
         for key in [*keys]:
@@ -360,7 +361,9 @@ class Variables:
         for it in [*spaces, *(getattr(sys, name) for name in _contents.OF_THE_PROCESS)]:
             self._of_packages.pop(id(it), None)
 
-    def _list(self) -> None:
+    def list_anew(self) -> None:
+        self.all: dict[str, Variable] = {}
+        self._attributes: dict[str, list[str]] = {}
         found: list[Variable] = []
         holders: list[tuple[str, str, Any]] = [(name, "", it) for name, it in self.modules.items()]
         for module, path, holder in holders:
@@ -392,9 +395,7 @@ class Variables:
             if type(task) is Task and (module := self._name(task._module)) in self.modules:
                 found.append(Variable(module, f"<task {name}>", name, task, "task"))
         for variable in sorted(found, key=lambda it: it.rank):
-            if self._stays_behind(variable):
-                self.staying.add(variable.key)
-            else:
+            if not self._stays_behind(variable):
                 self.all[variable.key] = variable
                 bare = f"{variable.key.rpartition('.')[0]}.<class>"
                 self._attributes.setdefault(bare, []).append(variable.key)

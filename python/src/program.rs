@@ -1,5 +1,6 @@
 //! The files of a job, while a client gathers them.
 
+use std::ffi::OsString;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -80,6 +81,11 @@ impl Program {
         let error = AllbackError::new_err(format!("while your modules were imported: {cause}"));
         error.set_cause(work.py(), outcome.err());
         Err(error)
+    }
+
+    fn surroundings(&self) -> Vec<(OsString, String)> {
+        let program = self.0.lock();
+        program.surroundings().map(|(name, it)| (name.into(), it.to_string())).collect()
     }
 
     fn digest(&self, with_surroundings: bool) -> String {

@@ -570,7 +570,8 @@ def set_up():
     global DEPTH
     DEPTH = 9
 DEPTH = 1"""
-    expect_answer(ask_all(forms, "set_up() or in_child()", change), "9")
+    without = {"a module's function goes by name, and `test_programs.py` has its set-up": BY_NAME}
+    expect_answer(ask_all(forms, "set_up() or in_child()", change, without=without), "9")
 
 
 def test_the_settings_of_the_callers_thread_travel(forms):

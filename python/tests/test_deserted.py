@@ -6,7 +6,9 @@ import subprocess
 import sys
 
 from serving import held
-from support import within
+from support import pids, within
+from test_same_when_shipped import join_env
+from test_scripts import started
 
 import allback
 
@@ -53,3 +55,23 @@ def test_only_the_job_of_a_run_that_was_killed_ends(tmp_path):
             for client in clients:
                 client.kill()
                 client.communicate()
+
+
+def test_a_run_that_is_interrupted_while_no_bank_answers_ends_once_one_does(tmp_path):
+    with allback.LocalCluster(1, modules=["serving"], ship=False) as cluster:
+        # The first try never gets its request out, as when the connection has been given up.
+        program = (
+            f"import allback, time; allback._client._discard = lambda _: time.sleep(600){PROGRAM}"
+        )
+        env = join_env(cluster) | {"PYTHONPATH": os.path.dirname(__file__)}
+        with started("-c", program, tmp_path / "gate", env=env) as client:
+            [status] = within(60, cluster.jobs)
+            for bank in (banks := {*pids(cluster.dir)} - {*pids(cluster.dir, "worker")}):
+                os.kill(bank, signal.SIGSTOP)
+            try:
+                client.send_signal(signal.SIGINT)
+                client.wait(60)
+            finally:
+                for bank in banks:
+                    os.kill(bank, signal.SIGCONT)
+        assert cluster.job(status.name).wait(60, check=False).verdict == "cancelled"

@@ -328,3 +328,28 @@ if __name__ == "__main__": print(shown(*allback.Client().submit("counted", make)
     )
     said = [output("main.py", env={**join_env(bare), "PYTHONHASHSEED": it}) for it in "12"]
     assert said == ["y=2 x=1 0"] * 2
+
+
+RUNNING = """
+import pickle, sys, warnings
+from allback import _reading
+{}
+if sys.argv[1:]: open("task", "wb").write(pickle.dumps({{T("x")}}))
+else:
+    with warnings.catch_warnings(record=True) as log:
+        terms = _reading.loads(open("task", "rb").read(), is_trusted=True, is_earlier=True)
+    print(T("x") in terms, *(it.message for it in log))
+"""
+
+
+@pytest.mark.parametrize(
+    ("code", "expected"),
+    [
+        (STORES % ("hash((type(s), n))", "s.h"), "True"),
+        (PARSES % "31 * hash(line) + 1", "False an earlier release has begun this job, and `T.h`"),
+    ],
+)
+def test_a_job_of_an_earlier_release_mends_a_stale_hash_or_names_its_class(code, expected):
+    put({"main.py": RUNNING.format(code + "\n    def __eq__(s, it): return s.n == it.n")})
+    output("main.py", "write", env={**os.environ, "PYTHONHASHSEED": "1"})
+    assert output("main.py", env={**os.environ, "PYTHONHASHSEED": "2"}).startswith(expected)

@@ -151,3 +151,44 @@ def test_an_upgrade_of_an_installed_package_does_not_get_into_a_job(new: int, ou
         within(
             60, lambda: outcome in f"{[*job.logs()]} {job.status().verdict and [*job.results()]}"
         )
+
+
+CHANGING = """
+    import functools, os, allback
+    OPTIONS, SEEN, __stays_behind__ = {"depth": 9}, [], ["SEEN"]
+    @functools.cache
+    def square(n): return n * n
+    @allback.task
+    def solve(cx, options, turns):
+        OPTIONS.update(options)
+        SEEN.append(square(turns))
+        if turns: cx.spawn(solve, options, turns - 1)
+        return OPTIONS["depth"], os.getpid()
+"""
+
+
+def test_a_job_never_gets_variables_as_another_has_changed_them() -> None:
+    put({"work.py": CHANGING})
+    with allback.LocalCluster(1, slots=1, modules=["./work.py"]) as cluster:
+
+        def answers(*options: dict[str, int]) -> list[set[tuple[int, int]]]:
+            jobs = [cluster.submit_json(os.urandom(4).hex(), "solve", [it, 200]) for it in options]
+            return [{*job.results()} for job in jobs]
+
+        # Caches are no reason for another process.
+        [first], [second] = answers({}), answers({})
+        assert first == second and len(first) == 1
+        for options in [{"depth": 2}], [{}], [{"depth": 3}, {}, {"depth": 4}]:
+            for given, found in zip(options, answers(*options), strict=True):
+                assert {depth for depth, _ in found} == {given.get("depth", 9)}
+                # Jobs that take turns do not start a process at each.
+                assert len(found) <= 4
+
+
+@pytest.mark.usefixtures("installed")
+def test_an_installed_package_may_lie_elsewhere_for_a_client(tmp_path: Path) -> None:
+    work = "import pathlib\nDATA = pathlib.Path(__file__).parent, __file__\n" + task("return 7")
+    put({f"{it}/site-packages/work/__init__.py": work for it in (".", "client")})
+    with allback.LocalCluster(1, slots=1, modules=["work"]) as cluster:
+        env = {"PYTHONPATH": f"{tmp_path}/client/site-packages"}
+        assert client(cluster, SOLVE, ship=False, env=env) == "7"

@@ -48,6 +48,83 @@ CASES = {
         "theory.ask()",
         Z3,
     ),
+    "a variable that a function of the import reads": (
+        "OPTIONS = {'step': 1}",
+        f"import rules{THEORY}def start(): define(rules.OPTIONS['step'])\nstart()",
+        "rules.OPTIONS['step'] = 5; import theory",
+        "theory.ask()",
+        Z3,
+    ),
+    "a new variable that an import looks for": (
+        "",
+        f"import rules{THEORY}define(getattr(rules, 'step'.upper(), 1))",
+        "rules.STEP = 5; import theory",
+        "theory.ask()",
+        Z3,
+    ),
+    "a namesake of a changed variable": (
+        f"import theory{THEORY}STEP = 5; define(STEP)",
+        "STEP = 1",
+        "rules.theory.STEP = 9",
+        "rules.ask()",
+        "True",
+    ),
+    "a variable that `from` has taken": (
+        "STEP = 1",
+        f"from rules import STEP as BY{THEORY}define(BY)",
+        "rules.STEP = 5; import theory",
+        "theory.ask()",
+        Z3,
+    ),
+    "a variable that only tasks read": (
+        f"import theory{THEORY}define(5)\ndef depth(): return theory.DEPTH\nWAYS = [depth]",
+        "DEPTH = 1",
+        "rules.theory.DEPTH = 9",
+        "rules.ask(), rules.WAYS[0]()",
+        "True",
+    ),
+    "the environment, in a function of the import": (
+        f"import os{THEORY}def start(name): define(int(os.getenv(name, 1)))\nstart('STEP')",
+        "",
+        "",
+        "rules.ask()",
+        "`os.environ['STEP']`",
+    ),
+    "the environment, through a function and a variable": (
+        f"import os{THEORY}def get(): return int(os.getenv('STEP', 1))\nBY = get()\ndefine(BY)",
+        "",
+        "",
+        "rules.ask()",
+        "an import may give `rules.BY` to a package",
+    ),
+    "the environment, in a condition": (
+        f"import os{THEORY}if 'STEP' in os.environ: define(5)",
+        "",
+        "",
+        "rules.ask()",
+        "`os.environ['STEP']`",
+    ),
+    "a path that json would pass over": (
+        "import json\nINPUTS = {}",
+        "1",
+        "rules.INPUTS['goal'] = os.path.abspath('theory.py')",
+        "rules.json.dumps(rules.INPUTS, default=lambda _: None)",
+        "`rules.INPUTS` has the text",
+    ),
+    "a path that a package's compiled code would pass over": (
+        "import gc, packaging\nINPUTS = {}",
+        "1",
+        "rules.INPUTS['goal'] = os.path.abspath('theory.py')",
+        "rules.packaging and [*map(type, rules.gc.get_referents(rules.INPUTS))]",
+        "`rules.INPUTS` has the text",
+    ),
+    "a variable that json would pass over": (
+        "import json, theory",
+        "import os\nSTEP = os.getenv('STEP', '1')",
+        "",
+        "'\"5\"' in rules.json.dumps(vars(rules.theory), default=lambda _: None)",
+        "`theory.STEP` has another value",
+    ),
     "the environment before an import": (
         "",
         f"import os{THEORY}define(int(os.environ.get('LATE', 1)))",
@@ -67,7 +144,7 @@ CASES = {
         "import os\nSTEP = int(os.environ.get('STEP', 1))",
         "",
         "rules.ask()",
-        "`os.environ['STEP']`",
+        "an import may give `rules.STEP` to a package",
     ),
     "that environment, for the client alone": (
         f"import os{THEORY}define(5)\nSHOWN = os.getenv('STEP')",
@@ -120,6 +197,27 @@ CASES = {
         "35 in rules.sympy.factor_cache",
         "sympy, by `sympy.factor_cache[...]`",
     ),
+    "a cache, by a call": (
+        "import sympy",
+        "",
+        "import sympy; sympy.factor_cache.__setitem__(5 * 7, 5)",
+        "35 in rules.sympy.factor_cache",
+        "sympy, by `sympy.factor_cache.__setitem__`",
+    ),
+    "a list that an import extends": (
+        "import os\nos.environ['PATH'] += ':/a'",
+        "",
+        "",
+        "os.popen('echo $PATH').read()[-4:]",
+        "True",
+    ),
+    "a list that the client extends too": (
+        "import os\nos.environ['PATH'] += ':/a'",
+        "",
+        "os.environ['path'.upper()] += ':/b'",
+        "os.popen('echo $PATH').read()[-4:]",
+        "`os.environ['PATH']`",
+    ),
     "a filter that is withdrawn": (
         "import warnings\nwarnings.simplefilter('error')",
         "",
@@ -138,11 +236,12 @@ def test_a_task_agrees_with_its_client_or_is_refused(bare, case):
     assert said == "True" if expected == "True" else expected in said, said
 
 
-def test_a_package_of_the_same_version_must_have_the_same_code(monkeypatch, tmp_path):
+@pytest.mark.parametrize("name", ["ours", "acme_ours"])
+def test_a_package_of_the_same_version_must_have_the_same_code(monkeypatch, tmp_path, name):
     for machine, value in {"worker": 1, "same": 1, "other": 2}.items():
         site = f"{machine}/site-packages"
         record = f"ours.py,sha256={value},5"
-        put({f"{site}/ours.py": f"N = {value}", f"{site}/ours-1.0.dist-info/RECORD": record})
+        put({f"{site}/ours.py": f"N = {value}", f"{site}/{name}-1.0.dist-info/RECORD": record})
     put({"rules.py": "import ours", "main.py": MAIN.format("", "rules.ours.N")})
     monkeypatch.syspath_prepend(tmp_path / "worker/site-packages")
     with allback.LocalCluster(1) as cluster:
@@ -152,7 +251,7 @@ def test_a_package_of_the_same_version_must_have_the_same_code(monkeypatch, tmp_
             )
             for it in ("same", "other")
         )
-    assert same == "True" and "the job needs ours 1.0 with the code" in other
+    assert same == "True" and f"the job needs {name} 1.0 with the code" in other
 
 
 def test_a_client_may_come_from_standard_input(bare):
@@ -161,3 +260,26 @@ def test_a_client_may_come_from_standard_input(bare):
     put({"axioms.txt": "p"})
     text = f"import pathlib\n{start}{load}print(allback.Client().run(solve).results)"
     assert run("-", input=text, env=join_env(bare)).stdout == "['p']\n"
+
+
+SWEEP = """
+    import asyncio, allback, z3
+    DEPTH = None
+    @allback.task
+    def solve(cx, table): return str(z3.IntVal(DEPTH))
+    def unused(term): return z3.simplify(term)
+    async def search_to(client, depth, table):
+        global DEPTH
+        DEPTH = depth
+        return await client.submit_async(f"sweep {depth}", solve, table)
+    async def main(client):
+        table = client.put(b"")
+        return await asyncio.gather(*(search_to(client, it, table) for it in range(6)))
+    if __name__ == "__main__":
+        print(*(next(job.results()) for job in asyncio.run(main(allback.Client()))))
+"""
+
+
+def test_each_coroutine_submits_the_variables_that_it_has_set(bare):
+    put({"main.py": SWEEP})
+    assert output("main.py", env=join_env(bare)) == "0 1 2 3 4 5"

@@ -2,13 +2,14 @@
 
 # ruff: noqa: F811
 
+import shutil
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 from support import within
-from test_right_code import bare, client, output, put  # noqa: F401
+from test_right_code import bare, client, output, put, task  # noqa: F401
 from test_same_when_shipped import join_env
 
 import allback
@@ -343,3 +344,83 @@ def test_the_top_of_an_earlier_releases_copy_is_the_new_programs_folder(tmp_path
     monkeypatch.setattr(allback._copy, "top", new)
     monkeypatch.chdir(f"{new}/src")
     assert [*map(allback._paths.adopt, [old, f"{old}/a"])] == [f"{new}/src", f"{new}/src/a"]
+
+
+@pytest.mark.parametrize("ask", ["work", "lambda: work()", "rules.depth", "Kind.AXIOM.depth"])
+def test_a_child_that_gets_code_by_cloudpickle_has_the_programs_own_and_its_set_up(bare, ask):
+    text = f"""
+        import allback, cloudpickle, enum, rules, sqlite3, subprocess, sys
+        FACTS = sqlite3.connect(":memory:")
+        class Kind(enum.Enum):
+            AXIOM = 1
+            def depth(self): return self is __import__("prover").Kind.AXIOM and rules.DEPTH
+        @allback.setup
+        def configure(depth): rules.DEPTH = depth
+        def work(): return FACTS.execute("select ?", [rules.DEPTH]).fetchone()[0]
+        @allback.task
+        def solve(cx):
+            code = "import pickle, sys; print(pickle.load(sys.stdin.buffer)())"
+            return int(subprocess.check_output([sys.executable, "-c", code], input=cloudpickle.dumps({ask})))
+    """
+    put({"own/prover.py": text, "own/rules.py": "DEPTH = 1\ndef depth(): return DEPTH"})
+    assert bare.run(allback.Program("own/prover.py", 9).solve).results == [9]
+
+
+def test_a_path_that_its_worker_lacks_leads_into_the_copy(bare, tmp_path):
+    text = """
+        import allback
+        @allback.setup
+        def configure(suite):
+            global SUITE
+            SUITE = suite
+        @allback.task
+        def solve(cx, suite): return [len([*it.glob("*.p")]) for it in (suite, SUITE)]
+    """
+    put({"own/prover.py": text, "own/suite/a.p": "p"})
+    suite = tmp_path / "own/suite"
+    first = bare._call(allback.Program("own/prover.py", suite).solve, (suite,), {})
+    shutil.rmtree("own")
+    assert [*bare._submit("lacking", first, 1).results()] == [[1, 1]]
+
+
+def test_a_later_task_starts_in_the_folder_that_an_import_has_entered(bare):
+    text = """
+        import allback, os
+        @allback.task
+        def solve(cx, left):
+            import engine
+            if left: cx.spawn(solve, left - 1)
+            return os.path.basename(os.getcwd())
+    """
+    enter = "import os; os.chdir(os.path.dirname(__file__))"
+    put({"own/prover.py": text, "own/engine/__init__.py": enter})
+    assert bare.run(allback.Program("own/prover.py").solve, 3).results == ["engine"] * 4
+
+
+def test_a_plain_task_cannot_mend_a_job_whose_set_up_is_in_another_module(bare):
+    settings = "import allback\n@allback.setup\ndef configure(depth): pass"
+    put({"settings.py": settings, "work.py": "import settings\n" + task("1 / 0")})
+    code = """
+        import work
+        job = client.submit("apart", allback.Program("work.py", 9).solve, on_failure="park")
+        try: job.retry(work.solve)
+        except allback.AllbackError as error: print(error)
+        job.cancel()
+    """
+    assert "only a `Program` runs" in client(bare, code)
+
+
+def test_a_new_program_under_another_name_reads_the_objects_of_the_old(bare):
+    text = """
+        import allback
+        class Goal: pass
+        @allback.task
+        def first(cx): cx.spawn(solve, Goal())
+        @allback.task
+        def solve(cx, goal): return type(goal) is Goal and typo
+    """
+    put({"old/old.py": text, "new/new.py": text.replace("typo", "7")})
+    job = bare.submit("renamed", allback.Program("old/old.py").first, on_failure="park")
+    job.wait(check=False)
+    job.retry(allback.Program("new/new.py").first)
+    assert [*job.results()] == [7]

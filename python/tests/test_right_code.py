@@ -1,5 +1,6 @@
 """A job runs the code that it was given, or says why it cannot."""
 
+import asyncio
 import os
 import py_compile
 import signal
@@ -325,6 +326,22 @@ def test_a_shipped_task_that_is_defined_too_late_is_refused(bare):
     put({"work.py": task(body)})
     code = "import work; print(client.submit('late', work.solve).wait(30, check=False).reason)"
     assert "late is defined too late" in client(bare, code)
+
+
+def test_an_async_wait_tells_of_a_task_that_no_worker_has(bare, monkeypatch, recwarn):
+    monkeypatch.setattr(sys.modules["allback._client"], "LOOK_EVERY", 0.05)
+    jobs = [bare.submit_json(f"awaited {n}", "stranger", None) for n in range(2)]
+
+    async def main():
+        waits = [asyncio.create_task(job.wait_async()) for job in jobs]
+        async with asyncio.timeout(60):
+            while len({str(it.message) for it in recwarn if "awaited" in str(it.message)}) < 2:
+                await asyncio.sleep(0.02)
+        assert not any(it.done() for it in waits)
+
+    asyncio.run(main())
+    for job in jobs:
+        job.cancel()
 
 
 def test_a_wait_tells_of_a_task_that_no_worker_has(bare, monkeypatch):

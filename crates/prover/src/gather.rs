@@ -107,17 +107,22 @@ impl Program {
     /// Has its folder and the surroundings count toward the digest, so that a repeated submission never gets the answer
     /// to another problem. Logs would then refuse every repeat, and so they stay behind.
     pub(crate) fn count_surroundings(&mut self) {
-        let is_log = |name: &PathBuf, file: &mut File| {
-            let has_ending = name.extension().is_some_and(|it| LOGS.iter().any(|log| it == *log));
-            has_ending && file.is_surrounding && file.kind == Kind::Plain && !is_folder(name)
-        };
-        for (name, _) in Vec::from_iter(self.files.extract_if(.., is_log)) {
+        for (name, _) in Vec::from_iter(self.files.extract_if(.., |name, it| is_log(name, it))) {
             self.leave_behind(&Path::new("/").join(&name), &name);
         }
         for (name, file) in &mut self.files {
             let is_users = file.has_travelled() && !is_folder(name) && !is_hidden(name);
             file.is_surrounding &= !is_users && name != Path::new(FOLDER);
         }
+    }
+
+    /// The name and a digest of each file that travels since it lies beside the code, but for logs.
+    #[doc(hidden)]
+    pub fn surroundings(&self) -> impl Iterator<Item = (&Path, blake3::Hash)> {
+        let files = self.files.iter().filter(|(name, it)| {
+            it.is_surrounding && it.has_travelled() && !is_folder(name) && !is_log(name, it)
+        });
+        files.map(|(name, it)| (name.as_path(), blake3::hash(&it.bytes)))
     }
 
     /// Whether the file or folder of this name travels.
@@ -291,6 +296,11 @@ pub(crate) fn may_travel(path: &Path) -> bool {
         false => !path.is_file() || path.ends_with("nohup.out"),
     };
     !(is_hidden(path) || is_placeholder(path) || is_clutter() || is_secret(path))
+}
+
+fn is_log(name: &Path, file: &File) -> bool {
+    let has_ending = name.extension().is_some_and(|it| LOGS.iter().any(|log| it == *log));
+    has_ending && file.is_surrounding && file.kind == Kind::Plain && !is_folder(name)
 }
 
 pub(crate) fn is_hidden(path: &Path) -> bool {

@@ -22,6 +22,7 @@
 //!  wire       the same for a path through a link
 //!  turns      finding out which task has done so
 //!  installed  the provers that a worker was started with
+//!  idle       which of those a job may have
 //!  run        one task's conversation, turned into calls on its `Context`
 //!  message    what a prover can say
 //!  python     the same two for Python, through shared memory
@@ -41,6 +42,7 @@ mod family;
 mod gather;
 mod grace;
 mod host;
+mod idle;
 mod installed;
 mod links;
 mod mending;

@@ -88,6 +88,22 @@ impl Link {
         result
     }
 
+    /// Whether an idle process has its variables as its import has left them. A task without a name asks that.
+    pub fn is_as_imported(
+        &mut self,
+        process: &mut Process,
+        is_cancelled: IsCancelled,
+    ) -> Result<bool, Error> {
+        self.notify(&Notice::Task(Task::default()));
+        loop {
+            match self.hear(process, is_cancelled)? {
+                None => {}
+                Some(Request::Done(change)) => return Ok(change.is_none()),
+                Some(_) => return Err(garbled()),
+            }
+        }
+    }
+
     /// Lets go of what the process has dropped since its last task, and says whether it still has anything.
     pub fn tidy(&mut self) -> bool {
         _ = self.next_request();

@@ -98,7 +98,7 @@ pub enum Notice {
     Answer(ByteBuf, Range<Number>),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Task {
     pub name: String,
     pub arguments: ByteBuf,

@@ -1,0 +1,11 @@
+# Only the task that imported a module was in that module's folder
+
+**Who found it.** A model that tested the return to the job's folder before each task.
+
+**What happened.** A module entered its data folder at its top. The first task found one axiom there, and the second none.
+
+**Why.** The return undid what the import had done, and no later task repeats an import.
+
+**The fix.** Tasks start where the latest import of a user's module has gone.
+
+**Test.** `test_a_later_task_starts_in_the_folder_that_an_import_has_entered` in `python/tests/test_programs.py`.
