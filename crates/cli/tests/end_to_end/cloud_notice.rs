@@ -54,6 +54,20 @@ fn the_handler_runs_its_command_at_each_clouds_notice_and_no_sooner() {
 }
 
 #[test]
+fn the_handler_hears_a_slow_answer_while_other_questions_hang() {
+    let mock = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", mock.local_addr().unwrap());
+    thread::spawn(move || {
+        // Each comes a second after the last.
+        let mut asked = Vec::from_iter(mock.incoming().flatten().take(6));
+        BufReader::new(&asked[1]).lines().map_while(Result::ok).find(String::is_empty);
+        _ = write!(asked[1], "HTTP/1.0 200 \r\n\r\nTRUE");
+    });
+    let ran = run(Command::new("timeout").args(["40", HANDLER, "gcp", &url, "echo", "drain"]));
+    assert_eq!((ran.code, &*ran.stdout), (Some(0), "drain\n"));
+}
+
+#[test]
 fn the_handler_fails_at_once_if_it_could_never_hear_or_heed_a_notice() {
     let mock = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", mock.local_addr().unwrap());
