@@ -9,7 +9,7 @@
 **Fix.** Every member of an escrow is inside the scope that its pen's cancellation is for. So if the escrow counts they are cancelled, and if it is void they are dropped: no fate has any use for them.
 The escrow is then *curtailed*. All banks drop its members, but still pass its reports to the pen, and it is paid when the last has gone. In a line that repeats, a link at a time.
 
-Two things follow. A dropped member warns its scope that it will never finish, which would keep the continuation from running, so the pen leaves those warnings out. And a firm escrow has no pen to do that, so a curtailed one is never firm.
+Two things follow. A dropped member warns its scope that it will never finish, which would keep the continuation from running, so the pen leaves those warnings out. And a firm escrow has no pen to do that, so no other bank hears that a curtailed one is [firm](escrows-that-failed-or-held-a-job.md).
 
 | what else we thought of | why not |
 |---|---|
@@ -17,7 +17,7 @@ Two things follow. A dropped member warns its scope that it will never finish, w
 | Let the cancellation through at once | If the escrow is then void, a scope has been cancelled by a task that never counted. |
 | Use the news of a void for it | Other banks throw away the reports of a void escrow, and the canceller's own counts may still be among those. |
 
-**Cost.** One more message to each bank, for such an escrow only. While a bank that has a member is down, the scope's tasks outside the escrow go on, even if the table is saved meanwhile.
+**Cost.** One more message to each bank, for such an escrow only.
 The exhaustive model of escrows has no cancellations of this kind.
 
 **Tests.** `a_scope_is_cancelled_from_inside_escrows_whose_tables_are_never_saved` and `so_it_is_by_the_putter_itself`, among the escrows' stories.

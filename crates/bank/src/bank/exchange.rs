@@ -112,7 +112,7 @@ impl Bank {
                 &mut self.channels,
             ),
             Item::Doom(escrow) => super::escrows::doom(self, escrow),
-            Item::Firm(escrow) => self.escrows.note_firm(escrow),
+            Item::Firm(escrow) => super::escrows::hear_firm(self, escrow),
             Item::Forget(account) => {
                 self.cancelled.remove(&account);
                 self.escrows.forget(account);

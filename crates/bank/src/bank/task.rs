@@ -235,6 +235,11 @@ impl<J> Task<J> {
         (self.escrowed != Escrowed::No).then(|| self.tables[usize::from(self.is_scoped)].account())
     }
 
+    /// Another share of its escrow, if it is in one.
+    pub fn split_escrow(&mut self, ledger: &mut Ledger) -> Option<Share> {
+        self.escrow().map(|_| ledger.split(&mut self.tables[usize::from(self.is_scoped)]))
+    }
+
     /// Whether its scope was opened inside its escrow.
     pub fn has_own_scope(&self) -> bool {
         self.escrowed == Escrowed::WithScope
@@ -505,8 +510,7 @@ impl Task {
 
     /// A share of the escrow in which its report for `account` must wait, if there is one.
     pub fn escrow_for(&mut self, account: AccountId, ledger: &mut Ledger) -> Option<Share> {
-        self.escrow().filter(|_| account == self.job() || !self.has_own_scope())?;
-        Some(ledger.split(&mut self.tables[usize::from(self.is_scoped)]))
+        (account == self.job() || !self.has_own_scope()).then(|| self.split_escrow(ledger))?
     }
 
     /// Whether it should rather wait than run near where it has failed. A suspect may need a whole worker to

@@ -80,8 +80,6 @@ pub(super) fn decide(bank: &mut Bank, id: EscrowId) -> bool {
     // Such a bank may soon hear no more news of the escrow around this one.
     let is_vacated = bank.removal(bank.id).is_some() && bank.identities.live.is_empty();
     let is_void = *is_doomed || is_covered || lacks_putter || is_vacated || outer == Fate::Lost;
-    // The members that a curtailed one has dropped must not warn their scope, which only its pen can prevent.
-    let is_firm = is_firm && !bank.escrows.is_curtailed(id);
     if !is_firm && !is_void {
         return false;
     }
@@ -104,8 +102,11 @@ pub(super) fn decide(bank: &mut Bank, id: EscrowId) -> bool {
 }
 
 fn make_firm(bank: &mut Bank, id: EscrowId, Escrow { understudy, pen, .. }: Escrow) {
-    bank.broadcast(&Item::Firm(id));
-    bank.escrows.note_firm(id);
+    // The members that a curtailed one has dropped must not warn their scope, so their reports must still come this way.
+    if !bank.escrows.is_curtailed(id) {
+        bank.broadcast(&Item::Firm(id));
+        bank.escrows.note_firm(id);
+    }
     bank.totals.escrows_firm += 1;
     bank.deferred.add(pen.into_reports().map(Deferred::Send));
     understudy.discard(&mut bank.ledger);
@@ -150,7 +151,7 @@ pub(in crate::bank) fn close(bank: &mut Bank, id: EscrowId) {
     understudy.discard(&mut bank.ledger);
 }
 
-fn forget(bank: &mut Bank, id: EscrowId) {
+pub(super) fn forget(bank: &mut Bank, id: EscrowId) {
     bank.escrows.forget(id);
     bank.cancelled.remove(&id);
     bank.broadcast(&Item::Forget(id));

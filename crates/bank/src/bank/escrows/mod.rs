@@ -14,12 +14,14 @@
 //! [cancelled](super::cancelled) account. Every bank hears of a firm one too, and takes its members out of it.
 //!
 //! Once a member has cancelled the scope around an open escrow, no fate has any use for the other members. The escrow is then
-//! **curtailed**: they are dropped as if it were void, but its reports still count, and so it is soon paid.
+//! **curtailed**: they are dropped as if it were void, but its reports still count, and so it is soon paid. A member may be at a
+//! bank that is down, though. So it can become firm too, but only its home knows that, and then lets the reports through.
 
 mod deposit;
 mod fates;
 mod members;
 mod pen;
+mod removed;
 #[cfg(test)]
 pub(super) mod stories;
 
@@ -35,6 +37,7 @@ pub(super) use self::fates::{ask_to_void, close, doom, note_curtailed, review, r
 pub(super) use self::members::{await_firm, fail_job, shed, tend, why_unknown};
 use self::pen::Pen;
 pub(super) use self::pen::pass;
+pub(super) use self::removed::{hear_firm, take_stock};
 use super::Bank;
 use super::cancelled::Cancelled;
 use super::directory::Directory;
@@ -51,7 +54,7 @@ const FRONTIER_PART: usize = 8;
 pub(crate) struct Escrows {
     /// Those of this bank that have no fate yet.
     open: BTreeMap<EscrowId, Box<Escrow>>,
-    /// Those of this bank that are firm or void, until their accounts close.
+    /// Those of this bank that are no longer open, until their accounts close.
     decided: BTreeSet<EscrowId>,
     /// Those of any bank that are firm, until their accounts close.
     firm: BTreeSet<EscrowId>,
@@ -219,13 +222,6 @@ impl Escrows {
     /// The firm escrows of this bank, of which a new bank must hear.
     pub(super) fn own_firm(&self) -> impl Iterator<Item = EscrowId> {
         self.decided.intersection(&self.firm).copied()
-    }
-
-    /// Nobody would say when the accounts of a lost bank close, so none of them stays firm.
-    pub(super) fn lose(&mut self, bank: BankId) {
-        self.firm.retain(|id| id.home() != bank);
-        self.curtailed.retain(|id| id.home() != bank);
-        self.note_change(Subject::Bank(bank));
     }
 
     /// The account goes to this bank's successor. Says whether it is an escrow, whose fate that has heard.

@@ -76,12 +76,20 @@ pub(in crate::bank) fn pass(bank: &mut Bank, mut report: TaskReport) -> Option<T
         let cost = TaskReport { slot_us, ..report.sibling(&mut bank.ledger) };
         bank.send_home(cost);
     }
+    // It has dropped a member for a cancellation, and so the scope's continuation must still run.
+    if fate == Fate::Open && bank.escrows.is_curtailed(id) && report.failure.is_none() {
+        report.ending.take_if(|it| *it == Ending::Abandoned && bank.directory.answers_for(id));
+    }
     match fate {
         Fate::Void => report.discard(&mut bank.ledger),
         Fate::Open if !bank.directory.answers_for(id) => {
             return Some(TaskReport { escrow: Some(share), ..report });
         }
         Fate::Open if bank.escrows.open.contains_key(&id) => hold(bank, id, report),
+        Fate::Open if bank.escrows.is_curtailed(id) => {
+            bank.ledger.give_back(share);
+            return Some(report);
+        }
         // Nobody can say whether it counts.
         _ => {
             let failure = Some(Failure { errors: 0, error: members::why_unknown(bank, id) });
@@ -94,14 +102,9 @@ pub(in crate::bank) fn pass(bank: &mut Bank, mut report: TaskReport) -> Option<T
     None
 }
 
-fn hold(bank: &mut Bank, id: EscrowId, mut report: TaskReport) {
-    match report.ending {
-        Some(Ending::Cancelled) => fates::curtail(bank, id),
-        // It has dropped a member for that cancellation, and so the scope's continuation must still run.
-        Some(Ending::Abandoned) if bank.escrows.is_curtailed(id) && report.failure.is_none() => {
-            report.ending = None
-        }
-        _ => {}
+fn hold(bank: &mut Bank, id: EscrowId, report: TaskReport) {
+    if report.ending == Some(Ending::Cancelled) {
+        fates::curtail(bank, id);
     }
     let most = most_bytes(bank);
     let Bank { escrows, ledger, .. } = bank;

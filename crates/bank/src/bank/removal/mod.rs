@@ -32,6 +32,7 @@ use self::stages::{Departure, Retirees, Stage};
 use super::channel::{Channels, Item};
 use super::directory::Directory;
 use super::early_payloads::PayloadMessage;
+use super::escrows::{self, Subject};
 use super::job_part::Has;
 use super::{Bank, Halt};
 
@@ -312,7 +313,7 @@ impl Bank {
             self.windows.hear(bank, Default::default());
         }
         if stage.is_loss() {
-            self.escrows.lose(bank);
+            self.escrows.note_change(Subject::Bank(bank));
         }
         if stage.is_complete() && self.id == BankId::FIRST {
             self.ledger.inherit(bank);
@@ -325,9 +326,10 @@ impl Bank {
                 id.home() == bank && !is_here && !self.jobs.is_open(*id)
             };
             self.cancelled.retain(|id| !is_over(id) || self.catalog.is_orphan(*id));
-            let scopes =
-                self.cancelled.accounts().iter().copied().filter(|id| id.home() == bank).collect();
+            let is_listed = |id: &AccountId| id.home() == bank && !self.escrows.is_curtailed(*id);
+            let scopes = self.cancelled.accounts().iter().copied().filter(is_listed).collect();
             self.broadcast(&RemovalMessage::Cancelled { home: bank, scopes }.into());
+            escrows::take_stock(self, bank);
             if stage.is_loss() { self.await_borrowers(bank) } else { self.catalog.inherit(bank) }
         }
     }
@@ -402,6 +404,7 @@ impl Bank {
             RemovalMessage::Cancelled { home, scopes } => {
                 self.cancelled.retain(|id| id.home() != home);
                 scopes.into_iter().for_each(|scope| self.handle_cancel(scope));
+                escrows::take_stock(self, home);
             }
         }
     }

@@ -378,6 +378,67 @@ fn a_scope_is_cancelled_from_inside_escrows_whose_tables_are_never_saved() {
 }
 
 #[test]
+fn a_cancellation_counts_once_its_table_is_saved_though_a_member_is_out_of_reach() {
+    for retires in [false, true] {
+        let (mut story, table) = opened_in_a_scope([at(1, "finder"), at(2, "far"), at(2, "late")]);
+        story.cut_off = Some((1, 2));
+        story.run("finder", Run { cancels: true, ..Run::default().emitting("proof") });
+        assert!(!story.is_known_void("sibling"));
+        story.save(table);
+        assert!(story.is_known_void("sibling"));
+        story.cut_off = None;
+        story.restart_all();
+        if retires {
+            story.remove(Order::Retire(BankId(1)), Removal::Retired);
+        }
+        story.run("late", Run::default());
+        ["far", "sibling"].into_iter().for_each(|task| story.give_up(task));
+        assert_eq!(story.gathered("then"), (vec!["p".into(), "proof".into()], true));
+        story.run("then", Run::default());
+        story.expect_done(5);
+    }
+}
+
+#[test]
+fn the_reports_of_a_curtailed_escrow_are_not_dropped_in_silence_if_its_home_is_written_off() {
+    let (mut story, table) = opened_in_a_scope([at(2, "finder"), at(2, "late")]);
+    story.run("finder", Run { cancels: true, ..Run::default() });
+    story.save(table);
+    story.remove(Order::WriteOffBank(BankId(1)), Removal::WrittenOff);
+    story.run("late", Run::default());
+    story.held().iter().for_each(|task| story.give_up(task));
+    assert!(matches!(story.verdict(), Some(Verdict::Failed { .. })));
+    story.expect_nothing_left();
+}
+
+#[test]
+fn a_scope_with_too_many_results_fails_its_job_only_if_its_escrow_counts() {
+    for fate in ["firm", "paid", "void"] {
+        let mut story = Story::new();
+        story.run("first", Run::spawning([at(1, "putter")]));
+        let children = scope("then", [at(1, "a"), at(1, "b")]).chain([at(2, "c")]);
+        let table = story.put("putter", Run::spawning(children));
+        for task in ["a", "b"] {
+            story.run(task, Run { results: vec!["x".repeat(900_000); 3], ..Run::default() });
+        }
+        assert_eq!((story.verdict(), story.held()), (None, vec!["c".into()]));
+        match fate {
+            "firm" => story.save(table),
+            "void" => story.replace_worker(1),
+            _ => {}
+        }
+        story.run("c", Run::default());
+        if fate == "void" {
+            story.run("putter", Run::default());
+            story.expect_done(2);
+        } else {
+            assert!(matches!(story.verdict(), Some(Verdict::Failed { .. })));
+            story.expect_nothing_left();
+        }
+    }
+}
+
+#[test]
 fn so_it_is_by_the_putter_itself() {
     let mut story = Story::new();
     story.run("first", Run::spawning(scope("then", [at(1, "putter")])));
@@ -564,7 +625,24 @@ fn a_job_fails_if_the_home_of_its_open_escrow_is_written_off() {
     story.expect_nothing_left();
 }
 
-/// The job has lost no credit with that bank, so only the members can find out.
+#[test]
+fn an_escrow_that_any_bank_knows_to_be_firm_outlasts_its_home() {
+    for deaf in [None, Some(2)] {
+        let mut story = Story::with_banks(4);
+        story.run("first", Run::spawning([at(1, "putter")]));
+        let table = story.put("putter", Run::spawning([at(2, "a")]));
+        story.want(2, 0);
+        story.run("a", Run::spawning([at(2, "b").anywhere()]));
+        story.cut_off = deaf.map(|it| (1, it));
+        story.save(table);
+        story.remove(Order::WriteOffBank(BankId(1)), Removal::WrittenOff);
+        story.want(2, 1);
+        story.run("b", Run::default());
+        story.expect_done(4);
+    }
+}
+
+/// The job has lost no credit with that bank, so only the members can find out. The first bank has yet to pass the news on.
 #[test]
 fn no_member_waits_for_ever_for_news_that_was_lost_with_its_bank() {
     for waits in [false, true] {
@@ -575,7 +653,9 @@ fn no_member_waits_for_ever_for_news_that_was_lost_with_its_bank() {
         let prompts = story.prompts(2);
         story.cut_off = Some((1, 2));
         story.save(table);
-        story.remove(Order::WriteOffBank(BankId(1)), Removal::WrittenOff);
+        story.audits = false;
+        story.ask(0, Request::Remove(Order::WriteOffBank(BankId(1))));
+        story.apply(2, [Command::Membership(story.banks[0].directory.membership().clone())]);
         assert!(story.prompts(2) > prompts);
         if waits {
             assert_eq!(story.await_firm("a"), Reply::Refused(Refusal::Void));
@@ -583,6 +663,7 @@ fn no_member_waits_for_ever_for_news_that_was_lost_with_its_bank() {
         } else {
             story.run("a", Run::default());
         }
+        story.remove(Order::WriteOffBank(BankId(1)), Removal::WrittenOff);
         let Some(Verdict::Failed { reason }) = story.verdict() else { panic!("it has not failed") };
         assert!(reason.contains("written off"), "{reason}");
         story.expect_nothing_left();
