@@ -14,6 +14,6 @@
 
 **Cost.** After such a pause a put may end up to a second later, and a repair is ordered again.
 
-**What is left.** A report that the network holds up for seconds is still believed, until that disk's worker has been silent for 0.9 s.
+A report that the network has held up is [another bug](late-report-saved-a-table.md).
 
 **Test.** `a_leader_that_wakes_up_takes_no_word_of_copies_that_has_waited_for_it`. A scene on real processes showed the bug in 1 run of 3 before, and in none of 5 now.

@@ -9,6 +9,7 @@
 mod catalog;
 mod census;
 mod disk_list;
+mod inquiries;
 mod missed;
 mod moves;
 mod placement;

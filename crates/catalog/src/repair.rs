@@ -213,9 +213,9 @@ impl Repairs {
     }
 
     /// Notes that these `copies` are on record. A source may answer a routine order with a copy that an
-    /// earlier leader had ordered to another disk.
-    pub fn finish(&mut self, copies: &Copies) {
-        copies.disks.iter().for_each(|&disk| self.refusals.note_taken(disk, copies.digest.len));
+    /// earlier leader had ordered to another disk. Gives the workers to which this one has ordered them.
+    pub fn finish(&mut self, copies: &Copies) -> Vec<WorkerId> {
+        let mut targets = Vec::new();
         let is_done = |(_, to): &(_, DiskId), order: &mut RepairOrder| {
             copies.disks.contains(to) || order.urgency == Urgency::Routine
         };
@@ -225,7 +225,9 @@ impl Repairs {
             let before = self.paces.get(&to).map_or(0, |pace| pace.streak);
             let streak = if took < lags_after(bytes) { before + 1 } else { 0 };
             self.paces.insert(to, Pace { bytes, took, ended: self.now, streak });
+            targets.push(order.to.0);
         }
+        targets
     }
 
     /// Notes that `source` is still copying `table`.

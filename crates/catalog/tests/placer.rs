@@ -27,6 +27,8 @@ struct Bank {
     hung: Vec<u64>,
     /// Whether any worker reads a copy whole.
     reads_copies: bool,
+    /// The workers that deny having a copy.
+    emptied: Vec<u64>,
 }
 
 /// Worker `n` has disk `n`, and is at bank `n / 1000`.
@@ -48,7 +50,14 @@ impl Bank {
     fn new() -> Bank {
         let placer = Placer::new(HOME, 3, 1, Time::ZERO);
         let catalog = Catalog::default();
-        Bank { catalog, placer, now: Time::ZERO, hung: Vec::new(), reads_copies: true }
+        Bank {
+            catalog,
+            placer,
+            now: Time::ZERO,
+            hung: Vec::new(),
+            reads_copies: true,
+            emptied: Vec::new(),
+        }
     }
 
     fn disk_list(&mut self, workers: impl IntoIterator<Item = u64>, domain: fn(u64) -> u64) {
@@ -107,6 +116,14 @@ impl Bank {
                     for answer in tables.into_iter().map(ToCatalog::Verified) {
                         self.placer.handle_message(to, answer, &self.catalog, self.now);
                     }
+                    self.tick(actions);
+                }
+                Action::Send(to, FromCatalog::Inquire(table, number))
+                    if !self.hung.contains(&to.serial.into()) =>
+                {
+                    let has_copy = !self.emptied.contains(&to.serial.into());
+                    let answer = ToCatalog::Has(table, number, has_copy);
+                    self.placer.handle_message(to, answer, &self.catalog, self.now);
                     self.tick(actions);
                 }
                 _ => actions.push(action),
@@ -770,7 +787,9 @@ fn an_operator_hears_that_a_disk_is_needless_only_while_the_others_read_samples(
         bank.hung = hung;
         let answers = [3000, 200].map(|millis| {
             bank.wait(Time::from_millis(millis));
-            bank.placer.reliance(&bank.catalog, &[DiskId(0)].into(), bank.now).map(|it| it.short)
+            bank.placer
+                .reliance(&bank.catalog, &[DiskId(0)].into(), &[].into(), bank.now)
+                .map(|it| it.short)
         });
         assert_eq!(answers, [None, short]);
     }
@@ -785,7 +804,9 @@ fn an_operator_goes_by_a_slow_sample_but_not_by_an_ancient_one() {
         bank.hung = vec![3];
         let ask = |bank: &mut Bank| {
             bank.wait(Time::from_secs(1));
-            bank.placer.reliance(&bank.catalog, &[DiskId(0)].into(), bank.now).map(|it| it.short)
+            bank.placer
+                .reliance(&bank.catalog, &[DiskId(0)].into(), &[].into(), bank.now)
+                .map(|it| it.short)
         };
         assert_eq!(ask(&mut bank), None);
         let unanswered = bank.wait(Time::from_secs(seconds));
@@ -864,7 +885,7 @@ fn a_last_copy_is_copied_from_its_read_only_disk_and_no_worker_leaves_on_its_str
     let mut bank = Bank::with_a_table();
     bank.disk_list(0..3, |n| n);
     bank.unsound(&[1, 2], Condition::ReadOnly);
-    let reliance = bank.placer.reliance(&bank.catalog, &[DiskId(0)].into(), bank.now);
+    let reliance = bank.placer.reliance(&bank.catalog, &[DiskId(0)].into(), &[].into(), bank.now);
     assert_eq!(reliance.unwrap().short, 1);
 }
 
@@ -1304,7 +1325,9 @@ fn no_disk_goes_on_the_strength_of_unread_copies_though_the_operator_cannot_name
     bank.reads_copies = false;
     let ask = |bank: &mut Bank| {
         bank.wait(Time::from_secs(1));
-        bank.placer.reliance(&bank.catalog, &BTreeSet::new(), bank.now).map(|it| it.short)
+        bank.placer
+            .reliance(&bank.catalog, &BTreeSet::new(), &[].into(), bank.now)
+            .map(|it| it.short)
     };
     assert_eq!([(); 6].map(|()| ask(&mut bank)), [None; 6]);
     bank.reads_copies = true;

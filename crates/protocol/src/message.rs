@@ -579,8 +579,17 @@ pub enum Query {
     CanRunWithout([Kind; 2], Kind),
     /// Gives [notice](FromBank::Notice) to those of these workers that are live here, and asks which they are.
     Drain(#[serde(deserialize_with = "codec::at_most::<MAX_TAKEN, _, _>")] Vec<WorkerId>),
-    /// What this bank's tables would lose with these disks.
-    Reliance(#[serde(deserialize_with = "codec::at_most::<MAX_TAKEN, _, _>")] Vec<DiskId>),
+    /// What this bank's tables would lose with some disks, and with all that have no worker.
+    Reliance {
+        /// Those that are to go.
+        #[serde(deserialize_with = "codec::at_most::<MAX_TAKEN, _, _>")]
+        disks: Vec<DiskId>,
+        /// Those without a worker that are known not to go with them.
+        #[serde(deserialize_with = "codec::at_most::<MAX_TAKEN, _, _>")]
+        elsewhere: Vec<DiskId>,
+    },
+    /// On which hosts the disks were whose workers have lately gone from this bank.
+    LastHosts,
     /// Which of these tables, and of these disks' copies, this bank is sure to have no record of.
     Unrecorded(WrittenOff),
     /// One page of a bank's part of a cut.
@@ -643,6 +652,8 @@ pub enum Answer {
     Draining(Vec<(WorkerId, Option<DiskId>)>),
     /// What its tables would lose, if it can tell.
     Reliance(Option<Reliance>),
+    /// Some disks, and the host of each one's last worker.
+    LastHosts(Vec<(DiskId, String)>),
     /// The disks and tables that it has no record of.
     Unrecorded(WrittenOff),
     /// The caller may not ask that.

@@ -31,8 +31,8 @@ impl Role {
     /// Whether it may send `message`, provided that its hello has called for such messages.
     pub fn may_send(self, message: &ToBank) -> bool {
         use ToCatalog::{
-            Crowded, GivenUp, Leaving, Lost, MakingRoom, NoRoom, RepairFailed, Repairing, Sampled,
-            Saving, Unheard, Verified,
+            Crowded, GivenUp, Has, Leaving, Lost, MakingRoom, NoRoom, RepairFailed, Repairing,
+            Sampled, Saving, Unheard, Verified,
         };
         let is_of_a_disk = matches!(
             message,
@@ -48,6 +48,7 @@ impl Role {
                     | Sampled(..)
                     | Saving { .. }
                     | GivenUp(_)
+                    | Has(..)
                     | Verified(_),
                 ..
             }

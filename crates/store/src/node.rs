@@ -4,8 +4,8 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
-use allback_protocol::ClusterId;
 use allback_protocol::tables::DiskId;
+use allback_protocol::{ClusterId, TableId};
 
 use crate::arrival::Arrivals;
 use crate::cache::{Cache, Watch};
@@ -56,6 +56,12 @@ pub(crate) struct StoreState {
 impl StoreState {
     pub fn owns(&self, disk: DiskId) -> bool {
         self.folder.as_ref().is_some_and(|folder| folder.id == disk)
+    }
+
+    /// Whether its disk has a copy of `table`, for someone who will count on that. It is then no surplus.
+    pub fn promise_copy(&self, table: TableId) -> bool {
+        self.surplus.note_taken(table);
+        self.folder.as_ref().is_some_and(|folder| folder.contains(table))
     }
 
     pub fn writer(&self, runtime: tokio::runtime::Handle) -> TableWriter {

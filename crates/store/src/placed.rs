@@ -81,7 +81,7 @@ impl Placed {
     }
 
     async fn drop_lost_copies(&mut self) {
-        // Home cannot tell that a disk has come back as it was before the put, or that one at a silent bank has gone.
+        // Home asks the disks too, but cannot reach those of a silent bank, and does not if the table has been saved before.
         if self.seen.elapsed() >= FRESH_FOR {
             self.seen = Instant::now();
             let answers = join_all(self.disks.iter().map(|disk| self.has_copy(disk))).await;
@@ -105,7 +105,7 @@ impl Placed {
     async fn has_copy(&self, disk: &Disk) -> bool {
         let Order { ref node, table, .. } = self.order;
         if node.owns(disk.id) {
-            return node.folder.as_ref().is_some_and(|folder| folder.contains(table));
+            return node.promise_copy(table);
         }
         let request = Request { to: node.name(disk.id), table, wish: Wish::HasCopy };
         let mut question = HasCopy(encode(&request));

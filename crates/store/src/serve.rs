@@ -120,7 +120,7 @@ async fn answer(
         Wish::Save(save) => {
             arrival::receive(node, table, save, is_trusted, incoming, outgoing).await
         }
-        Wish::HasCopy => match node.folder.as_ref().is_some_and(|it| it.contains(table)) {
+        Wish::HasCopy => match node.promise_copy(table) {
             true => Ok(Reply::Saved),
             false => Err(Refusal::NoCopy.into()),
         },

@@ -63,6 +63,10 @@ pub(crate) async fn obey_homes(
             FromCatalog::Verify(tables) => {
                 drop(tokio::spawn(samples.clone().verify(node.clone(), tables)))
             }
+            FromCatalog::Inquire(table, number) => {
+                let answer = ToCatalog::Has(table, number, node.promise_copy(table));
+                (node.homes.send)(table.home(), answer);
+            }
             FromCatalog::Repair(table, to, urgency) => repairs.obey(table, to, urgency),
             FromCatalog::CallOff(table, to) => repairs.call_off(table, to),
         }

@@ -1,6 +1,9 @@
 //! What an operator does about workers that are to go.
 
+use std::collections::BTreeSet;
+
 use allback_protocol::WorkerId;
+use allback_protocol::limits::MAX_TAKEN;
 use allback_protocol::message::{Answer, Query};
 use allback_protocol::tables::{DiskId, Reliance};
 
@@ -29,8 +32,31 @@ impl Client {
     ///
     /// Each bank looks at all of its tables for this.
     pub fn reliance_on(&self, disks: &[DiskId]) -> Result<Option<Reliance>, Error> {
+        self.ask_of_reliance(Query::Reliance { disks: disks.into(), elsewhere: Vec::new() })
+    }
+
+    /// The same, but for the disks without a worker whose last hosts are known, and are not about to go.
+    #[doc(hidden)]
+    pub fn reliance_on_hosts(
+        &self,
+        disks: &[DiskId],
+        is_going: impl Fn(&str) -> bool,
+    ) -> Result<Option<Reliance>, Error> {
+        let (mut going, mut others) = (BTreeSet::new(), BTreeSet::new());
+        for (_, answer) in self.query_every_bank(Query::LastHosts)? {
+            let Some(Answer::LastHosts(hosts)) = answer else { return unanswered(answer) };
+            for (disk, host) in hosts {
+                if is_going(&host) { &mut going } else { &mut others }.insert(disk);
+            }
+        }
+        // Two banks may remember two hosts of one disk, and nothing says which was the later.
+        let elsewhere = others.difference(&going).copied().take(MAX_TAKEN).collect();
+        self.ask_of_reliance(Query::Reliance { disks: disks.into(), elsewhere })
+    }
+
+    fn ask_of_reliance(&self, query: Query) -> Result<Option<Reliance>, Error> {
         let mut sum = Reliance::default();
-        for (_, answer) in self.query_every_bank(Query::Reliance(disks.into()))? {
+        for (_, answer) in self.query_every_bank(query)? {
             match answer {
                 Some(Answer::Reliance(None)) => return Ok(None),
                 Some(Answer::Reliance(Some(part))) => {

@@ -4,10 +4,12 @@ use std::collections::VecDeque;
 
 use allback_protocol::BankId;
 use allback_protocol::status::{Event, EventKind, Fence};
+use allback_protocol::tables::DiskId;
 use serde::{Deserialize, Serialize};
 
 const REMEMBERED: usize = 20_000;
 const FENCES_REMEMBERED: usize = 8;
+const HOSTS_REMEMBERED: usize = 1024;
 
 /// A bank's latest events.
 #[derive(Debug, Serialize, Deserialize)]
@@ -18,6 +20,9 @@ pub(crate) struct Events {
     latest: VecDeque<Event>,
     /// Kept apart, so that a status can tell them however many tables were freed since.
     pub fences: VecDeque<Fence>,
+    /// Where the disks were whose workers have gone. The drain of one host need not wait for the tables of another's.
+    #[serde(default)]
+    pub last_hosts: VecDeque<(DiskId, String)>,
 }
 
 /// A moment by the leader's clock, to the second. Only explanations use it. The default is unknown.
@@ -32,7 +37,8 @@ impl Stamp {
 
 impl Events {
     pub(super) fn new(bank: BankId) -> Self {
-        Events { bank, unix_ms: 0, forgotten: 0, latest: VecDeque::new(), fences: VecDeque::new() }
+        let (latest, fences, last_hosts) = Default::default();
+        Events { bank, unix_ms: 0, forgotten: 0, latest, fences, last_hosts }
     }
 
     pub(super) fn now(&self) -> Stamp {
@@ -57,6 +63,14 @@ impl Events {
         self.fences.push_back(fence);
         if self.fences.len() > FENCES_REMEMBERED {
             self.fences.pop_front();
+        }
+    }
+
+    pub(super) fn note_last_host(&mut self, disk: DiskId, host: String) {
+        self.last_hosts.retain(|&(other, _)| other != disk);
+        self.last_hosts.push_back((disk, host));
+        if self.last_hosts.len() > HOSTS_REMEMBERED {
+            self.last_hosts.pop_front();
         }
     }
 

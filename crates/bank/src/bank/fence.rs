@@ -108,6 +108,9 @@ impl Bank {
         let Some(mut identity) = self.identities.remove(worker) else { return };
         self.queues.note_change();
         self.escrows.note_change(Subject::Putter(worker));
+        if let Some(disk) = &identity.profile.disk {
+            self.events.note_last_host(disk.id, identity.profile.host.clone());
+        }
         // It may have lent any of its tables, and their borrowers may have lent them on.
         let (has_lent, mut held_back) = (identity.profile.inbox.is_some(), BTreeSet::new());
         let mut fatal = BTreeMap::from_iter(fatal.into_iter().map(|run| (run.task, run)));

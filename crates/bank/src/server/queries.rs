@@ -121,7 +121,10 @@ impl Leader {
                 had_turns.insert(link);
             }
             let answer = match query {
-                Query::Drain(_) | Query::Reliance(_) | Query::Unrecorded(_)
+                Query::Drain(_)
+                | Query::Reliance { .. }
+                | Query::LastHosts
+                | Query::Unrecorded(_)
                     if !role.may_remove() =>
                 {
                     Some(Answer::Refused(Refusal::NotAllowed(role)))
@@ -214,7 +217,10 @@ impl Leader {
             }
             &Query::IsBusyWith(job) => Answer::IsBusy(bank.is_busy_with(job)),
             Query::Drain(workers) => self.workers.to_drain(state, workers)?,
-            Query::Reliance(disks) => Answer::Reliance(self.reliance(bank, disks, now)),
+            Query::Reliance { disks, elsewhere } => {
+                Answer::Reliance(self.reliance(bank, disks, elsewhere, now))
+            }
+            Query::LastHosts => Answer::LastHosts(bank.events.last_hosts.clone().into()),
             Query::Unrecorded(ids) => Answer::Unrecorded(unrecorded(bank, ids.clone())),
             Query::Request(_) | Query::WriteOff(..) | Query::Witnessed(_) => return None,
             &Query::CutPage { cut, bank: keeper, page } if keeper == bank.id => {
@@ -312,14 +318,21 @@ impl Leader {
     }
 
     /// What this bank's tables would lose with these `disks`, if it can tell.
-    fn reliance(&mut self, bank: &crate::Bank, disks: &[DiskId], now: Time) -> Option<Reliance> {
+    fn reliance(
+        &mut self,
+        bank: &crate::Bank,
+        disks: &[DiskId],
+        elsewhere: &[DiskId],
+        now: Time,
+    ) -> Option<Reliance> {
         // Tables on their way to the first bank are in no catalog. And without word of a bank's disks, too
         // few copies would pass for all that the cluster can give.
         let is_unheard = |id| bank.directory.is_away(id) || !self.disk_lists.contains_key(&id);
         if bank.has_parted_with_tables() || bank.directory.ids().any(is_unheard) {
             return None;
         }
-        let counts = self.placer.reliance(&bank.catalog, &disks.iter().copied().collect(), now)?;
+        let [disks, elsewhere] = [disks, elsewhere].map(|it| it.iter().copied().collect());
+        let counts = self.placer.reliance(&bank.catalog, &disks, &elsewhere, now)?;
         let counted_on = self.disk_lists.values().flatten().map(|&(worker, _)| worker).collect();
         Some(Reliance { counted_on, ..counts })
     }

@@ -93,8 +93,10 @@ impl Leader {
         message: ToCatalog,
         now: Time,
     ) {
-        // A disk that it names may have gone since. The putter asks its disks again, and repeats it.
-        if matches!(message, ToCatalog::Saved(_)) && now < state.catches_up_until {
+        // A disk that it names may have gone since. The putter repeats its report, and so home its inquiry.
+        if matches!(message, ToCatalog::Saved(_) | ToCatalog::Has(..))
+            && now < state.catches_up_until
+        {
             return;
         }
         let home = state.bank.directory.successor(home);

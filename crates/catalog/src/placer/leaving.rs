@@ -40,7 +40,8 @@ impl Releases {
 const ABANDONED: Time = Time::from_secs(10);
 
 impl Placer {
-    /// What the tables would lose with these `disks`. It reads the whole catalog.
+    /// What the tables would lose with these `disks`, and with those that have no worker, unless they are `elsewhere`.
+    /// It reads the whole catalog.
     ///
     /// It cannot tell that they would lose nothing until the other disks have shown that they work and have sound
     /// copies, so ask again.
@@ -48,15 +49,18 @@ impl Placer {
         &mut self,
         catalog: &Catalog,
         disks: &BTreeSet<DiskId>,
+        elsewhere: &BTreeSet<DiskId>,
         now: Time,
     ) -> Option<Reliance> {
         self.placement.is_informed.then_some(())?;
         let (mut reliance, mut is_proven) = (Reliance::default(), true);
         for (table, record) in catalog.after(None) {
-            // Nothing says where a disk without a worker is. It may be on the same machine as these.
+            // A disk without a worker may be on the same machine as these.
             let may_go = |&&disk: &&DiskId| {
                 disks.contains(&disk)
-                    || !self.disk_list.contains(disk) && !catalog.has_given_up_on(disk)
+                    || !self.disk_list.contains(disk)
+                        && !elsewhere.contains(&disk)
+                        && !catalog.has_given_up_on(disk)
             };
             let going = record.disks.iter().filter(may_go);
             let Some(noticed) = going.map(|&it| self.proofs.note_going(it, now)).max() else {

@@ -22,6 +22,7 @@ use self::leaving::Releases;
 use self::unsaved::UnsavedTables;
 use crate::census::{Census, Standard};
 use crate::disk_list::{DiskList, DiskOwner};
+use crate::inquiries::Inquiries;
 use crate::missed::Missed;
 use crate::moves::Moves;
 use crate::placement::Placement;
@@ -57,6 +58,7 @@ pub struct Placer {
     traffic: Traffic,
     /// Who waits to hear that each table's copies are recorded.
     savers: BTreeMap<TableId, WorkerId>,
+    inquiries: Inquiries,
     /// What the putter of each table that is not recorded yet has last said that it is saving.
     announced: BTreeMap<TableId, Digest>,
     unsaved: UnsavedTables,
@@ -142,6 +144,7 @@ impl Placer {
             trees: BTreeMap::new(),
             traffic: Traffic::default(),
             savers: BTreeMap::new(),
+            inquiries: Inquiries::new(seed),
             announced: BTreeMap::new(),
             unsaved: UnsavedTables::default(),
             frees: BTreeMap::new(),
@@ -221,7 +224,13 @@ impl Placer {
                 let back = tried.filter(|disk| copies.disks.contains(disk));
                 self.actions.extend(back.map(|disk| Action::Propose(Change::Found(disk, vec![]))));
                 if let Some(record) = self.look_up(from, copies.table, catalog) {
-                    self.note_copies(from, copies, record);
+                    self.note_copies(from, copies, record, now);
+                }
+            }
+            ToCatalog::Has(table, number, has_copy) => {
+                let answered = self.inquiries.handle_answer(from, (table, number), has_copy);
+                if let Some(((putter, copies), record)) = answered.zip(catalog.get(table)) {
+                    self.note_copies(putter, copies, record, now);
                 }
             }
             ToCatalog::Locate(table) | ToCatalog::Find(table) => {
@@ -319,11 +328,15 @@ impl Placer {
         let changed = match change {
             Change::Saved(table, digest, saved) => {
                 let disks = saved.disks().to_vec();
-                self.note_recorded(&Copies { table: *table, digest: *digest, disks }, catalog);
+                let owners = disks.iter().filter_map(|&disk| self.disk_list.by_disk(disk));
+                let writers = owners.map(|&(worker, _)| worker).collect();
+                let copies = Copies { table: *table, digest: *digest, disks };
+                self.note_recorded(&copies, writers, catalog);
                 std::slice::from_ref(table)
             }
             Change::Copied(copies) => {
-                self.note_recorded(copies, catalog);
+                let writers = self.repairs.finish(copies);
+                self.note_recorded(copies, writers, catalog);
                 self.finish_move(copies.table, catalog);
                 std::slice::from_ref(&copies.table)
             }
@@ -355,6 +368,7 @@ impl Placer {
         self.trees.remove(&table);
         self.savers.remove(&table);
         self.announced.remove(&table);
+        self.inquiries.forget(table);
         self.unsaved.forget(table);
         self.unplaced.remove(&table);
         self.abandoned.remove(&table);
@@ -445,7 +459,11 @@ impl Placer {
     pub fn remembered(&self) -> usize {
         let lists = self.holders.len() + self.trees.len() + self.savers.len() + self.frees.len();
         let puts = self.announced.len() + self.unsaved.len() + self.trials.len();
-        lists + puts + self.repairs.remembered() + self.moves.remembered()
+        lists
+            + puts
+            + self.inquiries.remembered()
+            + self.repairs.remembered()
+            + self.moves.remembered()
     }
 
     /// The next thing to do.
@@ -527,6 +545,9 @@ impl Placer {
                 break;
             };
             self.holders.entry(table).or_default().insert(*worker, now);
+            if record.digest.is_none() {
+                self.inquiries.note_chosen(table, *worker, now);
+            }
             disks.push(disk);
         }
         let need = placement.need_of_put(list, &disks);

@@ -1,5 +1,6 @@
 //! Takes word of new copies, and tells a putter whether its table is [saved](Saved).
 
+use allback_protocol::link::Time;
 use allback_protocol::tables::{Answer, Copies, DiskId, FromCatalog};
 use allback_protocol::{TableId, WorkerId};
 
@@ -14,7 +15,13 @@ impl Placer {
     }
 
     /// Takes word from a put or a repair. The sender asks again until it has an answer.
-    pub(super) fn note_copies(&mut self, from: WorkerId, mut copies: Copies, record: &Record) {
+    pub(super) fn note_copies(
+        &mut self,
+        from: WorkerId,
+        mut copies: Copies,
+        record: &Record,
+        now: Time,
+    ) {
         let table = copies.table;
         if self.abandoned.contains(&table) {
             let list = &self.disk_list;
@@ -28,17 +35,34 @@ impl Placer {
         if self.is_saved(record) {
             return self.answer(from, table, Answer::Recorded);
         }
-        match self.test(&[&record.disks[..], &copies.disks].concat()) {
-            Ok(saved) if record.digest.is_none() => {
-                self.propose_for(from, table, Change::Saved(table, copies.digest, saved));
-            }
+        let mut disks = [&record.disks[..], &copies.disks].concat();
+        disks.retain(|&disk| {
+            self.disk_list.by_disk(disk).is_none_or(|it| !self.inquiries.has_denied(it.0, &copies))
+        });
+        match self.test(&disks) {
+            Ok(saved) if record.digest.is_none() => self.inquire(from, &copies, saved, now),
             Ok(saved) => self.check_hearsay(from, table, record, &saved),
             Err(Lack::Word) => {}
             Err(Lack::Copies(live)) => {
                 let live = live.into_iter().cloned().collect();
+                self.inquiries.end(table);
                 self.answer(from, table, Answer::Short(live));
             }
         }
+    }
+
+    /// Has a table recorded as `saved` once the workers of those disks have borne out the `report`.
+    fn inquire(&mut self, putter: WorkerId, report: &Copies, saved: Saved, now: Time) {
+        let (table, list) = (report.table, &self.disk_list);
+        // Only the putter can reach the disks of a bank that is away, and it asks them before each report.
+        let in_reach = saved.disks().iter().filter(|&&disk| !list.is_away(disk));
+        let keepers = in_reach.filter_map(|&disk| Some(list.by_disk(disk)?.0));
+        let (number, unanswered) = self.inquiries.unanswered(putter, report, keepers, now);
+        if unanswered.is_empty() {
+            self.propose_for(putter, table, Change::Saved(table, report.digest, saved));
+        }
+        let ask = |worker| Action::Send(worker, FromCatalog::Inquire(table, number));
+        self.actions.extend(unanswered.into_iter().map(ask));
     }
 
     /// Records a copy that a putter without a disk has reported, now that its worker has read it.
@@ -53,16 +77,25 @@ impl Placer {
         }
     }
 
-    /// Learns that `copies` are on record, unless their table has other bytes or has closed.
-    pub(super) fn note_recorded(&mut self, copies: &Copies, catalog: &Catalog) {
+    /// Learns that `copies` are on record, unless their table has other bytes or has closed. Only those that the
+    /// `writers` have are known to be new.
+    pub(super) fn note_recorded(
+        &mut self,
+        copies: &Copies,
+        writers: Vec<WorkerId>,
+        catalog: &Catalog,
+    ) {
         let &Copies { table, digest, ref disks } = copies;
-        self.repairs.finish(copies);
         self.announced.remove(&table);
+        self.inquiries.forget(table);
+        disks.iter().for_each(|&disk| self.repairs.refusals.note_taken(disk, digest.len));
         if let Some(record) = catalog.get(table).filter(|record| record.covers(copies)) {
             for &disk in disks {
                 let Some(&(worker, _)) = self.disk_list.by_disk(disk) else { continue };
                 self.count_copy(table, worker);
-                self.proofs.note_sound(table, worker);
+                if writers.contains(&worker) {
+                    self.proofs.note_sound(table, worker);
+                }
                 self.expected.entry(worker).or_default().push((table, Some(digest)));
             }
             if let Some(saver) = self.savers.remove(&table).filter(|_| self.is_saved(record)) {

@@ -82,6 +82,87 @@ fn a_put_neither_counts_nor_replaces_the_copy_of_a_silent_worker() {
 }
 
 #[test]
+fn a_late_report_saves_no_table_whose_copy_has_gone_from_a_live_disk() {
+    let mut bank = Bank::with_spots(&[0]);
+    bank.catalog.open(table(0));
+    bank.emptied = vec![0];
+    assert_eq!(counted(&bank.report(&[0, 4, 8])), [4, 8]);
+    assert!(!bank.is_saved());
+    bank.emptied.clear();
+    assert_eq!(bank.report(&[0, 4, 8]), [Answer::Recorded]);
+}
+
+#[test]
+fn only_copies_that_are_older_than_a_moment_are_asked_about() {
+    for (millis, is_saved) in [(0, true), (1000, false)] {
+        let mut bank = Bank::new();
+        bank.disk_list(0..3, |n| n);
+        bank.wait(Time::from_secs(2));
+        bank.catalog.open(table(0));
+        let (covered, avoid) = Default::default();
+        bank.tell(CLIENT, ToCatalog::Place { table: table(0), digest: DIGEST, covered, avoid });
+        bank.wait(Time::from_millis(millis));
+        bank.hung = vec![0];
+        bank.report(&[0, 1, 2]);
+        assert_eq!(bank.is_saved(), is_saved);
+    }
+}
+
+#[test]
+fn a_disk_s_word_counts_only_for_its_inquiry_and_its_worker() {
+    let mut bank = Bank::with_spots(&[0]);
+    bank.catalog.open(table(0));
+    let ask = |bank: &mut Bank, disks: [u64; 3]| {
+        let copies = Copies { table: table(0), digest: DIGEST, disks: disks.map(DiskId).into() };
+        match bank.tell(CLIENT, ToCatalog::Saved(copies))[..] {
+            [Action::Send(_, FromCatalog::Inquire(table, n))] => ToCatalog::Has(table, n, true),
+            ref other => panic!("{other:?}"),
+        }
+    };
+    bank.hung = vec![0, 1];
+    let (earlier, answer) = (ask(&mut bank, [0, 4, 12]), ask(&mut bank, [0, 4, 8]));
+    assert_eq!(bank.tell(0, earlier), []);
+
+    let disk =
+        |n: u64| Disk { id: DiskId(n), address: format!("m{n}:0"), domain: spot(n).to_string() };
+    let restarted = [(1, 0), (4, 4), (8, 8)].map(|(of, n)| (worker(of), disk(n)));
+    bank.placer.handle_disk_list(HOME, restarted.into());
+    assert_eq!(
+        bank.tell(0, answer.clone()),
+        [Action::Send(worker(1), FromCatalog::Inquire(table(0), number_of(&answer)))]
+    );
+    assert!(matches!(bank.tell(1, answer)[..], [Action::Propose(Change::Saved(..))]));
+}
+
+fn number_of(answer: &ToCatalog) -> u64 {
+    let &ToCatalog::Has(_, number, _) = answer else { panic!("{answer:?}") };
+    number
+}
+
+#[test]
+fn a_copy_that_home_has_not_ordered_is_read_before_a_worker_leaves_on_its_strength() {
+    let mut bank = Bank::with_spots(&[0]);
+    bank.save(table(0), 1000, [0, 4, 8]);
+    bank.reads_copies = false;
+    assert!(!bank.releases_within(4, 1));
+    bank.disk_list([0, 20].into_iter().chain(SPOTS), spot);
+    bank.report_copy(table(0), 20);
+    assert!(!bank.releases_within(4, 5));
+    bank.reads_copies = true;
+    assert!(bank.releases_within(4, 5));
+}
+
+#[test]
+fn a_drain_need_not_wait_for_a_dead_disk_that_is_elsewhere() {
+    let mut bank = Bank::with_spots(&[]);
+    bank.save(table(0), 1000, [0, 4, 8]);
+    for (elsewhere, short) in [(BTreeSet::new(), 1), ([DiskId(0)].into(), 0)] {
+        let reliance = bank.placer.reliance(&bank.catalog, &[].into(), &elsewhere, bank.now);
+        assert_eq!(reliance.map(|it| it.short), Some(short));
+    }
+}
+
+#[test]
 fn three_live_copies_in_one_domain_end_no_put() {
     let mut bank = Bank::with_spots(&[]);
     bank.catalog.open(table(0));
@@ -130,7 +211,7 @@ fn the_last_lasting_disk_is_needed_however_long_no_other_comes() {
     bank.save(table(0), 1000, [0, 4, 8]);
     bank.report_copy(table(0), 12);
     assert!(!bank.releases_within(0, 60));
-    let reliance = bank.placer.reliance(&bank.catalog, &[DiskId(0)].into(), bank.now);
+    let reliance = bank.placer.reliance(&bank.catalog, &[DiskId(0)].into(), &[].into(), bank.now);
     assert_eq!(reliance.map(|it| it.short), Some(1));
 
     bank.disk_list([0, 1].into_iter().chain(SPOTS), spot);

@@ -323,6 +323,18 @@ fn drain_fails_if_a_dead_worker_of_its_host_may_have_the_only_copies() {
 }
 
 #[test]
+fn drain_does_not_wait_for_the_tables_of_dead_workers_on_other_hosts() {
+    let turn = Turn::take();
+    let mut fleet = Fleet::new(&turn, "--banks 2 --replicas 1");
+    fleet.add(3, "");
+    let _tables = fleet.put(5);
+    fleet.machines.clear();
+    eventually("they are fenced", || total(&fleet.client, |bank| bank.workers.len() as u64) == 0);
+    fleet.add(1, "");
+    assert_eq!(fleet.up.run("drain m3 --wait --timeout 60s --json").json()["workers"], 1);
+}
+
+#[test]
 fn a_drained_worker_stays_without_tasks_for_as_long_as_it_has_the_only_copies() {
     let turn = Turn::take();
     let mut fleet = Fleet::new(&turn, "--banks 1 --replicas 1");

@@ -215,6 +215,15 @@ impl Home {
         self.started.elapsed() + self.skipped
     }
 
+    /// Cuts a worker off, and lists its disk at a bank that is away.
+    pub fn lose_bank_of(&mut self, worker: WorkerId) {
+        let (bank, disk) = (BankId(1), self.disk_list.remove(&worker).unwrap());
+        self.cut_off.insert(worker);
+        self.tell_disk_list();
+        self.placer.handle_disk_list(bank, vec![(WorkerId { bank, ..worker }, disk)]);
+        self.placer.handle_away([bank]);
+    }
+
     fn tell_disk_list(&mut self) {
         let disk_list = self.disk_list.clone().into_iter().collect();
         self.placer.handle_disk_list(BankId::FIRST, disk_list);

@@ -89,7 +89,7 @@ async fn a_disk_that_is_cut_off_from_home_takes_a_client_s_copy_but_only_home_ma
     let trusted = cluster.security.clone();
     cluster.security = security_of(&cluster, role);
     let client = cluster.client().await;
-    cluster.home.lock().cut_off.insert(nodes[0].id);
+    cluster.home.lock().lose_bank_of(nodes[0].id);
     let table = timeout(Duration::from_secs(30), cluster.put(&client, 1000)).await.unwrap();
     let forged = other_bytes(&table);
     assert!(!plant(&cluster, role, &forged, &nodes[0]).await);
@@ -99,6 +99,7 @@ async fn a_disk_that_is_cut_off_from_home_takes_a_client_s_copy_but_only_home_ma
     cluster.home.lock().cut_off.insert(nodes[3].id);
     assert!(plant(&cluster, role, &forged, &nodes[3]).await);
     cluster.home.lock().cut_off.clear();
+    cluster.list(nodes[0].id, nodes[0].store.disk());
     // This makes it audit at once, and home answers its reader after that.
     nodes[3].store.joined(CLUSTER, nodes[3].id).unwrap();
     for node in nodes.iter().rev() {
@@ -290,4 +291,30 @@ async fn surplus_copies_make_way_for_a_put() {
         old.read(&client).await;
     };
     tokio::join!(make_way(100_000), make_way(2 * MB));
+}
+
+#[tokio::test]
+async fn a_copy_that_a_disk_has_just_vouched_for_is_not_deleted_as_surplus() {
+    let cluster = Cluster::new();
+    let mut nodes = cluster.workers(3).await;
+    let table = cluster.put(&nodes[0], 1000).await.id;
+    let (id, options) = (nodes[0].id, cluster.kill(nodes.remove(0)));
+    let (tell, mut told) = tokio::sync::mpsc::unbounded_channel();
+    let send = Box::new(move |_, message| _ = tell.send(message));
+    let store = Store::start(options, cluster.security.clone(), Role::Disk, send).await.unwrap();
+    store.joined(CLUSTER, id).unwrap();
+    let round = loop {
+        store.handle(FromCatalog::MakeRoom);
+        if let Some(ToCatalog::MakingRoom(round, _)) = told.recv().await {
+            break round;
+        }
+    };
+    store.handle(FromCatalog::Inquire(table, 0));
+    store.handle(FromCatalog::Surplus(round, vec![table]));
+    store.handle(FromCatalog::Inquire(table, 1));
+    loop {
+        if let Some(ToCatalog::Has(_, 1, has_copy)) = told.recv().await {
+            return assert!(has_copy);
+        }
+    }
 }

@@ -22,7 +22,7 @@ async fn a_copy_that_has_gone_unnoticed_is_found_out_before_another_disk_is_need
         within(30, "an answer", || {
             let home = &mut *cluster.home.lock();
             let now = home.now();
-            reliance = home.placer.reliance(&home.catalog, &[gone].into(), now);
+            reliance = home.placer.reliance(&home.catalog, &[gone].into(), &[].into(), now);
             reliance.is_some()
         })
         .await;
@@ -50,7 +50,9 @@ async fn a_disk_that_has_failed_a_sample_is_not_trusted_for_having_that_copy_rep
             let now = home.now();
             let notice = ToCatalog::Leaving(1, tables.iter().map(|it| it.id).collect());
             home.placer.handle_message(nodes[0].id, notice, &home.catalog, now);
-            home.placer.reliance(&home.catalog, &leaving, now).is_some_and(|it| it.short == 0)
+            home.placer
+                .reliance(&home.catalog, &leaving, &[].into(), now)
+                .is_some_and(|it| it.short == 0)
         })
         .await;
         assert!(tables.iter().all(|table| cluster.sound_copies(table) == 3), "{len} bytes");
@@ -75,7 +77,7 @@ async fn an_operator_hears_that_disks_are_needed_for_one_table_that_is_damaged_a
         within(30, "an answer", || {
             let home = &mut *cluster.home.lock();
             let now = home.now();
-            reliance = home.placer.reliance(&home.catalog, &gone, now);
+            reliance = home.placer.reliance(&home.catalog, &gone, &[].into(), now);
             reliance.is_some()
         })
         .await;

@@ -78,7 +78,8 @@ impl Workers {
         }
         let unknown = Ok(Some("not all copies are known to be replaced".into()));
         let disks = Vec::from_iter(self.disks.iter().copied());
-        let Some(reliance) = client.reliance_on(&disks)? else { return unknown };
+        let reliance = client.reliance_on_hosts(&disks, |host| is_named(host, &self.hosts))?;
+        let Some(reliance) = reliance else { return unknown };
         // A home hears late of other banks' workers. One that it has counted on may have gone, or may just have
         // started on these hosts. Identities never come back, so a later status shows either.
         let after = client.status()?;
