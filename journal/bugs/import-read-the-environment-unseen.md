@@ -1,6 +1,6 @@
 # An import gave z3 what only the client's environment had
 
-**Who found it.** A model that tested the check of a module's top. Another later found six more spellings, such as a call over two lines.
+**Who found it.** A model that tested the check of a module's top. Another later found six more spellings, such as a call over two lines, and a `random.seed` that was not looked at.
 
 **What happened.** `FACTOR = factor()` read the environment, and went into a definition. The variable was poison, but z3 already had the worker's default.
 

@@ -66,7 +66,7 @@ def given_by_imports(
     variables: Variables, reach: _reach.Reach, used: set[str]
 ) -> tuple[set[str], set[tuple[str, int]]]:
     """The names and the lines from which an import may give a value to a `used` package, which nothing shows later."""
-    keepers = used - sys.stdlib_module_names - _known.OF_THE_PROCESS
+    keepers = (used - sys.stdlib_module_names - _known.OF_THE_PROCESS) | (used & {"random"})
 
     def gives(run: _reach.Run, owners: tuple[str, ...]) -> bool:
         # A call of a known one is made for its value, if a variable takes that.

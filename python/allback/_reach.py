@@ -189,14 +189,27 @@ def _looked_up(runs: list[Run], variables: Variables) -> set[str]:
 
 def _has_its_file(module: str, file: object) -> bool:
     """Whether it has one, which has not been edited since its import."""
+    if type(file) is not str:
+        return False
     loaded_at = _Clock.times.get(module, _Clock.times[""])
-    return type(file) is str and not loaded_at < os.stat(file).st_mtime_ns < time.time_ns()
+    # One that came before this package has left its bytecode, unless that was older still.
+    with suppress(OSError, TypeError):
+        cached = _modules.variables(sys.modules[module]).get("__cached__", "")
+        loaded_at = max(loaded_at, 0 if module in _Clock.times else os.stat(cached).st_mtime_ns)
+    # A file that is moved into place keeps its time of writing.
+    return not loaded_at < os.stat(file).st_ctime_ns < time.time_ns()
+
+
+def _start_of_process() -> int:
+    """At the latest: the kernel counts it in hundredths of a second."""
+    ticks = int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[19])
+    return time.time_ns() - time.clock_gettime_ns(time.CLOCK_BOOTTIME) + (ticks + 1) * 10**7
 
 
 class _Clock:
-    """When each module was last looked for, as by a reload. Those that came before this package have its time."""
+    """When each module was last looked for, as by a reload. Those that came before this package have the process's time."""
 
-    times: ClassVar = {"": time.time_ns()}
+    times: ClassVar = {"": _start_of_process()}
 
     @staticmethod
     def find_spec(name: str, path: object = None, target: object = None) -> None:

@@ -34,6 +34,20 @@ Z3, DRAWS = "say `__stays_behind__ = ['z3']`", "import random\nrandom.seed(1)"
 # `rules.py`, any `theory.py`, what the client does, what it and a task ask, and what the client prints.
 CASES = {
     "an edit": (f"{THEORY}BY=5; define(BY)", "", EDIT, "rules.ask()", Z3),
+    "an older file in its place": (
+        f"{THEORY}define(5)",
+        f"{THEORY}define(50)",
+        "os.system('sleep 0.1; mv theory.py rules.py')",
+        "rules.ask()",
+        Z3,
+    ),
+    "a seed from the environment": (
+        "import os, random\nrandom.seed(int(os.getenv('STEP', 0)))",
+        "",
+        "",
+        "rules.random.random()",
+        "`os.environ['STEP']`",
+    ),
     "an edit that is reloaded": (
         "import z3\nBY=5; N = z3.IntVal(BY)",
         "",
@@ -283,3 +297,17 @@ SWEEP = """
 def test_each_coroutine_submits_the_variables_that_it_has_set(bare):
     put({"main.py": SWEEP})
     assert output("main.py", env=join_env(bare)) == "0 1 2 3 4 5"
+
+
+@pytest.mark.parametrize(
+    ("order", "expected"), [("edit(); import rules", "sat"), ("import rules; edit()", Z3)]
+)
+def test_an_edit_counts_that_came_before_this_package(bare, order, expected):
+    edit = f"def edit(): time.sleep(0.1); {EDIT}; time.sleep(0.1)"
+    ask = (
+        "try: print(*allback.Client().run(solve).results)\nexcept Exception as error: print(error)"
+    )
+    put({"rules.py": f"{THEORY}BY=5; define(BY)"})
+    code = f"import os, time\n{edit}\n{order}\n{task('return rules.ask()')}{ask}"
+    said = output("-c", code, env=join_env(bare) | {"PYTHONDONTWRITEBYTECODE": ""})
+    assert said == "sat" if expected == "sat" else expected in said, said
