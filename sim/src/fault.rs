@@ -35,6 +35,8 @@ pub enum Fault {
     Drain(Machine),
     /// A worker has 10 s to leave for good. If it says that its copies are replaced, its disk goes with it.
     Notice(Machine),
+    /// The same with 30 s, as a cloud gives.
+    LongNotice(Machine),
     /// Each repair to a worker's disk takes this long.
     SlowRepairs(Machine, Duration),
     /// Each put's copy to a worker's disk takes this long.
@@ -174,9 +176,10 @@ impl World {
                     self.wake(machine);
                 }
             }
-            Fault::Notice(machine) => {
+            Fault::Notice(machine) | Fault::LongNotice(machine) => {
+                let seconds = if matches!(fault, Fault::Notice(_)) { 10 } else { 30 };
                 if let Role::Node { process: Some(node), .. } = &mut self.machines[machine].role {
-                    node.give_notice(now + Duration::from_secs(10));
+                    node.give_notice(now + Duration::from_secs(seconds));
                     self.wake(machine);
                 }
             }

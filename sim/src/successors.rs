@@ -37,7 +37,9 @@ pub fn successors(seed: u64, trace: bool) -> Report {
     new.iter().for_each(|&machine| world.inject(Fault::Start(machine)));
     world.run(ms(rng.u64(1500..4000)));
 
-    let mut faults = Vec::from_iter(old.iter().map(|&it| (rng.u64(500..600), Fault::Notice(it))));
+    // With two that are well, a dead one must first be given up as the place of the third copy.
+    let notice = if well.len() == 2 { Fault::LongNotice } else { Fault::Notice };
+    let mut faults = Vec::from_iter(old.iter().map(|&it| (rng.u64(500..600), notice(it))));
     let mut has_slow = false;
     for &it in unwell {
         let (gone, slow) = ([Fault::Kill, Fault::PowerOff, Fault::Pause], rng.u8(..4) == 0);
@@ -58,8 +60,8 @@ pub fn successors(seed: u64, trace: bool) -> Report {
     if !well.is_empty() {
         assert!(world.tables_on(well).is_superset(&tables), "P7: the notice was wasted");
     }
-    // One that is slow may still lack the third copy. With fewer than three, the notice ends before a dead one is given up.
-    if well.len() == 3 && !has_slow {
+    // One that is slow may still lack the third copy.
+    if well.len() >= 2 && !has_slow {
         assert!(world.tables_on(old).is_empty(), "a worker was not released");
     }
     world.settle()

@@ -78,8 +78,8 @@ pub struct Job<'a> {
     /// The runs that tried to cancel a scope.
     pub cancels: HashMap<RunNumber, Members>,
     pub gatherings: Vec<Gathering<'a>>,
-    /// Whether any of its runs had a large table.
-    pub is_laden: bool,
+    /// Its runs that had a large table.
+    pub laden: Vec<RunNumber>,
 }
 
 /// What one run of a continuation was given.
@@ -212,7 +212,7 @@ impl<'a> History<'a> {
             }
             Entry::Laden { run } => {
                 if let Some(job) = self.runs.get(run).map(|run| run.job) {
-                    self.job(job).is_laden = true;
+                    self.job(job).laden.push(*run);
                 }
             }
             &Entry::Cancels { run, scope } => {
@@ -271,19 +271,30 @@ impl<'a> History<'a> {
     }
 
     /// A submit that is still open when its home is cut off makes the job anew at another. What the lost bank
-    /// announced was the verdict of the first, which no client ever had.
+    /// announced was the verdict of the first, which no client ever had. Its own runs must still bear it out.
     fn forget_lost_namesakes(&mut self) {
         let Some(lost) = self.write_off else { return };
         for line in self.lines {
-            if let Entry::Event { bank, event: Event::Verdict { name, .. }, .. } = &line.entry
-                && let Some(job) = job_number(name).and_then(|it| self.jobs.get_mut(&it))
+            if let Entry::Event { bank, event: Event::Verdict { name, verdict }, .. } = &line.entry
+                && let Some((number, job)) =
+                    job_number(name).and_then(|it| self.jobs.get_key_value(&it))
                 && *bank == lost.bank
                 && job.home != lost.bank
                 && job.confirmed.is_some_and(|at| line.at.max(lost.from) < at)
+                && (*verdict != Verdict::Done || self.unfinished_at(job, line.at).is_none())
             {
-                job.announcements.retain(|&(at, _)| at != line.at);
+                self.job(*number).announcements.retain(|&(at, _)| at != line.at);
             }
         }
+    }
+
+    /// A task that `job` owed at that time, and of which no run had completed.
+    pub fn unfinished_at(&self, job: &Job, at: Time) -> Option<u32> {
+        let runs = job.runs.iter().map(|run| &self.runs[run]);
+        let in_time =
+            |run: &&Run| run.end == Some(End::Completed) && !self.surely_before(at, run.until);
+        let finished: HashSet<u32> = runs.filter(in_time).map(|run| run.index).collect();
+        job.owed().find(|index| !finished.contains(index))
     }
 
     fn job(&mut self, job: JobNumber) -> &mut Job<'a> {

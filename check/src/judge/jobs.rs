@@ -70,10 +70,7 @@ impl Case<'_> {
     }
 
     fn every_task_is_finished(&mut self, done: Time) {
-        let in_time = |run: &&&Run| !self.history.surely_before(done, run.until);
-        let completed = self.runs.iter().filter(|run| run.end == Some(End::Completed));
-        let finished: HashSet<u32> = completed.filter(in_time).map(|run| run.index).collect();
-        if let Some(index) = self.job.owed().find(|index| !finished.contains(index)) {
+        if let Some(index) = self.history.unfinished_at(self.job, done) {
             self.broken(Promise::P1, done, format!("was done before task {index} had finished"));
         }
 

@@ -9,6 +9,8 @@ use crate::record::{End, RunNumber};
 /// Every run of a continuation is judged, also those that did not count or whose job ended early.
 pub fn judge(history: &History, report: &mut Report) {
     for (number, job) in &history.jobs {
+        // The putter of a void escrow does not count.
+        let may_have_void_escrow = job.laden.iter().any(|run| !history.counted.contains(run));
         let mut first_runs = HashMap::new();
         for gathering in &job.gatherings {
             let &Gathering { at, run, scope, cancelled, results } = gathering;
@@ -23,7 +25,7 @@ pub fn judge(history: &History, report: &mut Report) {
 
             let runs: HashSet<_> = results.iter().map(|result| result.run).collect();
             // A scope in a void escrow may have ended, and is opened anew by another run.
-            let opener = history.runs[&run].opener.filter(|_| job.is_laden);
+            let opener = history.runs[&run].opener.filter(|_| may_have_void_escrow);
             let past = (scope, opener, is_redone(history, run));
             if *first_runs.entry(past).or_insert((cancelled, runs.clone())) != (cancelled, runs) {
                 broken(Promise::P6, "gave two runs of its continuation different results");

@@ -297,6 +297,7 @@ fn runs_of_a_continuation_differ_only_if_a_void_escrow_can_have_opened_its_scope
     };
     assert_eq!(again(2).broken(), [P6]);
     assert_eq!(again(1).and(805, Entry::Laden { run: 30 }).broken(), [P6]);
+    assert_eq!(again(2).and(805, Entry::Laden { run: FIRST.run }).broken(), [P6]);
     assert_eq!(again(2).and(805, Entry::Laden { run: 30 }).broken(), []);
 }
 
@@ -462,14 +463,23 @@ fn a_job_or_pin_is_gone_unless_its_home_was_written_off_before() {
 
 #[test]
 fn done_before_a_task_ends_unless_a_lost_bank_said_it_of_a_submit_that_was_repeated() {
-    let early = |bank, from| {
+    let announced = |bank, from| {
         let event = Event::Verdict { name: "check-1".into(), verdict: Verdict::Done };
         Record::sound()
             .and(90, Entry::Event { bank, seq: 1, event })
             .and(95, Entry::WrittenOff { bank: 2, from })
             .and(99, Entry::Submitted { job: 1 })
     };
+    let early = |bank, from| {
+        [0, 1].into_iter().fold(announced(bank, from), |record, index| {
+            let run = 1 + u64::from(index);
+            record
+                .and(40, began(run, index))
+                .and(50, Entry::Ended { run, end: End::Completed, last: false })
+        })
+    };
     assert_eq!(early(2, 92_000).broken(), []);
+    assert_eq!(announced(2, 92_000).broken(), [P1]);
     assert_eq!(early(1, 92_000).broken(), [P1]);
     assert_eq!(early(2, 99_500).broken(), [P1]);
     assert_eq!(early(2, 92_000).and(99, Entry::Named { job: 1, id: "2.5".into() }).broken(), [P1]);

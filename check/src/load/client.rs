@@ -19,9 +19,9 @@ use super::table::{Held, Table, everyday_len};
 use super::task::{Outcome, Step};
 use super::tree::{Branch, mended};
 use super::{
-    PATIENCE, bounds, crash, editions, flood, glutton, graphs, hoard, homes, is_expected, job_name,
-    job_number, lemmas, lines, mover, open_calls, pace, programs, prover, puts, questions, reads,
-    ring, service, stranded, swarm, tails, timed, tower, wander,
+    PATIENCE, TRIAL, bounds, crash, editions, flood, glutton, graphs, hoard, homes, is_expected,
+    job_name, job_number, lemmas, lines, mover, open_calls, pace, programs, prover, puts,
+    questions, reads, ring, service, stranded, swarm, tails, timed, tower, wander,
 };
 use crate::record::{self, Entry, JobNumber, Reader, Shape, Status};
 
@@ -698,7 +698,7 @@ impl Load {
         let attack = Attack::draw(number, &mut Rng::with_seed(number));
         let name = format!("hostile-{number}");
         let launch = || attack.launch(&self.client, &name);
-        let ended = allowed("a hostile job", open_calls::named(format!("job {name}"), launch));
+        let ended = allowed("a hostile job", open_calls::named(format!("{TRIAL} {name}"), launch));
         if let Some((what, wrong)) = ended {
             record::write(Entry::Attacked { kind: number % Attack::KINDS, what, since, wrong });
         }
@@ -713,7 +713,7 @@ impl Load {
         }
         let wrong = allowed(
             what,
-            open_calls::named(format!("job {name}"), || run(&self.client, &name, number)),
+            open_calls::named(format!("{TRIAL} {name}"), || run(&self.client, &name, number)),
         )?;
         record::write(Entry::Tried { what: name, wrong });
         None

@@ -58,6 +58,9 @@ pub const WIDEST: u32 = 8;
 /// How long a client waits for a job of which nothing says how soon it ends. It must not hang.
 pub const PATIENCE: std::time::Duration = std::time::Duration::from_secs(120);
 
+/// How the name of such a wait begins, among a client's open calls.
+pub const TRIAL: &str = "the trial";
+
 /// The name under which a job is submitted.
 pub fn job_name(job: JobNumber) -> String {
     format!("check-{job}")

@@ -22,7 +22,7 @@ use crate::load::errand::POOL;
 use crate::load::glutton::TASK_MEMORY_MB;
 use crate::load::puts::DISK_MB;
 use crate::load::swarm::FRONTIER_MB;
-use crate::load::{LARGE_TABLE_BYTES, PATIENCE};
+use crate::load::{LARGE_TABLE_BYTES, PATIENCE, TRIAL};
 use crate::record::{
     self, Bank, End, Entry, JobNumber, PROVER, Reader, SECOND, Shape, Time, files_below,
 };
@@ -97,6 +97,10 @@ struct Seen {
     confirmed: HashSet<JobNumber>,
     /// Whether the load is laden. A job whose tasks are replaced is then a slow one: each is tried for as long as the job has run.
     is_laden: bool,
+    /// When each such job without a verdict last began a run.
+    replacing: HashMap<JobNumber, Time>,
+    /// When a client last said that it was still waiting for a trial or a hostile job.
+    last_in_trial: Time,
     /// When each job with a task that always errs was submitted.
     doomed: HashMap<JobNumber, Time>,
     /// The highest task of each job that has begun. Reruns do not raise it.
@@ -216,10 +220,15 @@ impl Cluster {
         for _ in 0..2 {
             self.follow()?;
             let open: Vec<JobNumber> = self.seen.open_jobs.keys().copied().collect();
-            let verdicts = self.seen.verdicts;
+            let (verdicts, replacing) = (self.seen.verdicts, self.seen.replacing.clone());
             let settled = |c: &Cluster| {
+                // Such a job may rightly outlast this, but it must have gone on.
+                let goes_on = |(job, last): (_, &Time)| {
+                    !c.seen.confirmed.contains(job) || c.seen.replacing.get(job) != Some(last)
+                };
                 c.seen.verdicts > verdicts
                     && open.iter().all(|job| !c.seen.open_jobs.contains_key(job))
+                    && replacing.iter().all(goes_on)
             };
             // On a slow machine a chain takes long and breaks no promise, so long as it moves.
             let reach =
@@ -351,8 +360,14 @@ impl Cluster {
 
     /// Stops the load, and waits until all is freed or P5's time for that is up.
     pub fn finish(&mut self) -> Result<()> {
-        // A client may just have begun to wait for a job, and must tidy up after that.
-        self.stop_load(PATIENCE.as_micros() as Time + 30 * SECOND)?;
+        // A trial has a limit of its own, and its client must tidy up after that. It says only now and then that it waits.
+        let end = record::now() + PATIENCE.as_micros() as Time;
+        self.stop_load(30 * SECOND)?;
+        while self.seen.finished.len() < CLIENTS
+            && record::now() < self.seen.last_in_trial.min(end) + 40 * SECOND
+        {
+            self.stop_load(SECOND)?;
+        }
         let since = record::now();
         self.wait(FREED_WITHIN + 3 * SECOND, |c| c.is_empty(since))?;
         // The census has yet to see the last files go.
@@ -717,7 +732,12 @@ impl Seen {
                 self.answers.extend(banks.iter().map(|bank| (bank.id, bank.clone())));
                 self.banks = (at, banks);
             }
-            Entry::Submitting { shape: Shape::Fallback, .. } if self.is_laden => {}
+            Entry::Submitting { job, shape: Shape::Fallback, .. } if self.is_laden => {
+                _ = self.replacing.insert(job, 0)
+            }
+            Entry::StillOpen { calls } if calls.iter().any(|(_, what)| what.starts_with(TRIAL)) => {
+                self.last_in_trial = at
+            }
             Entry::Submitting { job, shape, size, .. } if shape != Shape::Slow => {
                 if shape == Shape::Lingering {
                     self.lingering.insert(job, (size - 1, None));
@@ -729,6 +749,7 @@ impl Seen {
             }
             Entry::Submitted { job } => _ = self.confirmed.insert(job),
             Entry::Began { job, index, .. } => {
+                self.replacing.entry(job).and_modify(|last| *last = at);
                 match self.lingering.get_mut(&job) {
                     Some((_, first)) if index == 0 => *first = Some(process),
                     Some(&mut (last, Some(first))) if index == last && first != process => {
@@ -741,8 +762,12 @@ impl Seen {
                     .and_modify(|reach| *reach = index.max(*reach))
                     .or_insert(index);
             }
-            Entry::Refused { job } | Entry::JobGone { job, .. } => _ = self.open_jobs.remove(&job),
+            Entry::Refused { job } | Entry::JobGone { job, .. } => {
+                self.open_jobs.remove(&job);
+                self.replacing.remove(&job);
+            }
             Entry::Verdict { job, .. } => {
+                self.replacing.remove(&job);
                 self.verdicts += u64::from(self.open_jobs.remove(&job).is_some())
             }
             Entry::Ended { last: true, end: End::Completed, .. } => {

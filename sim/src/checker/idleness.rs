@@ -66,7 +66,9 @@ impl Checker {
             // Tasks that take no time leave the slots empty at every look, though each has had one since the last.
             let begun = runs - self.idleness.runs.insert(id, runs).unwrap_or(runs);
             let idle_slots = idle_slots.saturating_sub(begun as usize);
-            let widest = if is_gathering { idle_slots.min(1) } else { idle_slots };
+            // A line that waits though no run has a slot to leave is stuck.
+            let widest =
+                if is_gathering && self.has_runs(id) { idle_slots.min(1) } else { idle_slots };
             for &of in waiting.iter().filter(|of| of.slots() as usize <= widest) {
                 if self.state.bank(id.bank).trusts(id, of.kind) {
                     let since = before.get(&(id, of)).copied().unwrap_or(now);

@@ -100,22 +100,27 @@ impl Checker {
         self.job(job).saved_in.extend(escrow.map(|it| (task, it)));
     }
 
-    /// Whether a run may be of a void escrow's copy of a task. The checkpoints are then those of another copy.
-    pub fn may_be_other_copy(
+    /// A run begins with this `step`. Its `worker` is given unless the run may be an orphan.
+    ///
+    /// One in an `escrow` may be of another copy of the task than saved the checkpoints. That escrow is then never firm.
+    pub fn began_at(
         &mut self,
+        worker: Option<WorkerId>,
         job: JobId,
         task: TaskNo,
+        step: usize,
         escrow: Option<EscrowId>,
-    ) -> bool {
-        escrow.is_some_and(|it| !self.job(job).saved_in.contains(&(task, it)))
-    }
-
-    /// A run begins with this `step`. Its `worker` is given unless the run may be an orphan.
-    pub fn began_at(&mut self, worker: Option<WorkerId>, job: JobId, task: TaskNo, step: usize) {
+    ) {
         self.report.resumed_runs += u64::from(step > 0);
         let saved = self.job(job).saved.get(&task).copied().unwrap_or(0);
-        let why = format_args!("checkpoint: task {task} of job {job} began at {step}, not {saved}");
-        self.demand(step >= saved || worker.is_none() || !self.is_live(worker), why);
+        if step >= saved || worker.is_none() || !self.is_live(worker) {
+            return;
+        }
+        let why = format!("checkpoint: task {task} of job {job} began at {step}, not {saved}");
+        match escrow.filter(|&it| !self.job(job).saved_in.contains(&(task, it))) {
+            Some(escrow) => self.demand_void(escrow, why),
+            None => self.demand(false, format_args!("{why}")),
+        }
     }
 
     /// A task starts in place of its parent, which was stopped.

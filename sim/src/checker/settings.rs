@@ -50,6 +50,10 @@ impl Checker {
         runs.filter(|run| self.is_live(Some(run.0))).map(|run| run.1).sum()
     }
 
+    pub(super) fn has_runs(&self, worker: WorkerId) -> bool {
+        self.settings.runs.values().flatten().filter_map(Weak::upgrade).any(|run| run.0 == worker)
+    }
+
     /// Whether a deadline that was set for the job can have passed.
     pub(super) fn may_be_late(&self, root: TaskNo) -> bool {
         self.settings.deadlines.get(&root).is_some_and(|&at| at <= self.clock.now())

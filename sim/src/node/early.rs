@@ -103,7 +103,7 @@ impl Identity {
         self.state().wants_driver = true;
         if end == Some(Stage::GivenUp) {
             self.shared.trace(format_args!("m{} gives up table {table}", self.machine));
-            self.shared.checker().report.given_up_saves += 1;
+            self.shared.checker().gave_up(table);
             first(self.give_up_save(table), self.until(|it| it.is_freed(table))).await;
         }
         self.state().early_saves.remove(&table);

@@ -52,6 +52,11 @@ impl Bank {
         self.catalog.get(table).is_some_and(|record| record.digest.is_some())
     }
 
+    /// Whether it has heard that `escrow` is firm, and has not forgotten that.
+    pub fn knows_firm(&self, escrow: allback_protocol::EscrowId) -> bool {
+        self.escrows.is_firm(escrow)
+    }
+
     /// What it has done since it was created.
     pub fn totals(&self) -> allback_protocol::status::Totals {
         self.totals

@@ -216,6 +216,10 @@ impl Escrows {
         self.firm.remove(&account);
     }
 
+    pub(super) fn is_firm(&self, id: EscrowId) -> bool {
+        self.firm.contains(&id)
+    }
+
     /// The firm escrows of this bank, of which a new bank must hear.
     pub(super) fn own_firm(&self) -> impl Iterator<Item = EscrowId> {
         self.decided.intersection(&self.firm).copied()
