@@ -46,15 +46,15 @@ Two guesses were wrong: that a waiting run had several slots, and that `free_slo
 Fifteen in `sim/planted/escrows` were each caught within 70 seeds, thirteen within 13. They were tried in one build, with a switch for each.
 A sixteenth, a void member that finishes without warning its own scope, outlasted about 100 seeds. A story of the bank catches it.
 
-## Where the checks are too loose
+## Exceptions in the checks
 
-A model that had written none of them read these exceptions. None of its findings is mended yet.
+A model that had written none of them read these exceptions, and found each too loose. They have been narrowed since.
 
-| exception | what it could hide |
-|---|---|
-| A drain that finishes its saves stops P5's clock for the whole cluster. | A verdict that waits for a draining putter's save. |
-| One save that was given up excuses every worker that leaves afterwards. | A worker that leaves without cause. |
-| A run in any escrow, also a firm one, is held only to its own copy's checkpoints. | A restart from before a checkpoint. |
-| The idle slots of a worker whose first in line does not fit are not counted for wide tasks. | A line that is stuck. |
-| In the outside check, the next fault does not wait for a laden job whose tasks are being given up. | Such a job's stall. |
-| There, runs of a laden continuation must agree only if one run opened their scope, void or not. | A scope that is opened twice. |
+| exception | what it could hide | now |
+|---|---|---|
+| A drain that finishes its saves stops P5's clock for the whole cluster. | A verdict that waits for a draining putter's save. | Only while no other worker has a lease and stays. |
+| One save that was given up excuses every worker that leaves afterwards. | A worker that leaves without cause. | Only a worker that has had that table since. Any earlier fence still excuses all. |
+| A run in any escrow, also a firm one, is held only to its own copy's checkpoints. | A restart from before a checkpoint. | The seed fails if that escrow is or becomes firm. |
+| The idle slots of a worker whose first in line does not fit are not counted for wide tasks. | A line that is stuck. | Only while the checker itself sees a run there. |
+| In the outside check, the next fault does not wait for a laden job whose tasks are being given up. | Such a job's stall. | It waits until that job has begun another run, or ended. |
+| There, runs of a laden continuation must agree only if one run opened their scope, void or not. | A scope that is opened twice. | Only in a job of which a run with a large table did not count, as a void escrow's putter does not. The record does not say which runs were void. |

@@ -45,6 +45,13 @@ These are the seconds of one run on 32 cores, beside two other builds. Tests' ow
 
 **What is left is the simulator's processor time.** Its largest sample alone takes over 5,000 s, and the machine is never idle until they end. So the aim of 25 minutes is missed, by about five. To draw fewer seeds would be less strict.
 
+A profile of twelve of its modes is flat: no function has over 7%. So only the compiler and the allocator could help, in processor seconds for 80 seeds:
+
+| change | before | after | |
+|---|---|---|---|
+| jemalloc, as the command has | 26.9 | 24.2 | Taken. |
+| `opt-level` 3 and fat link-time optimisation, with the same assertions | 26.6 | 21.4 | It needs a second build of 17 processor minutes, and a slow link for each of 40 programs of tests. |
+
 | what went wrong on the way | |
 |---|---|
 | Slurm did not start in a network of its own | glibc resolves no name while 127.0.0.1 is the only address. |

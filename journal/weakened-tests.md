@@ -60,7 +60,12 @@ And its `submit` waited out the outage, since that asks the home of every table 
 
 ## With the one test for "saved"
 
-A model that had written none of them read the changes to fault tests. **One is weaker, and is not mended yet.** `--successors` now demands a release only with three well successors. With two, the manual still promises one within 30 s,
-and only the simulator's notice of 10 s prevents it. It should give 30 s there, and demand the release.
+A model that had written none of them read the changes to fault tests. **One was weaker:** `--successors` demanded a release only with three well successors. With two, the manual promises one within 30 s,
+and only the simulator's notice of 10 s prevented it. It now gives 30 s there, and demands the release.
 
 The others stand. The store's stand-in now begins a refused put anew, so it would not show a needless refusal. The test of an offer to a frozen job no longer stops its home, and that of a kept table starts its new disks earlier.
+
+## Two changes to the outside check
+
+- **Its clients had got 150 s to finish, for 30,** since one may just have begun a trial, which may take 120 s. That also gave 150 s to a client that hung as it tidied up. The 30 s are back, and are extended only while a client says that it is in a trial.
+- **P1's judge left out what a lost bank had announced** of a job that a repeated submit made anew elsewhere. It now does so only if every task had a completed run by then, so the first job's `done` is judged too.

@@ -78,3 +78,8 @@ fn pick<T: Copy>(rng: &mut fastrand::Rng, choices: &[T]) -> T {
 fn one_in(rng: &mut fastrand::Rng, times: u32) -> bool {
     rng.u32(..times) == 0
 }
+
+/// With the system's, a run takes a ninth longer.
+#[cfg(feature = "tikv-jemallocator")]
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;

@@ -331,6 +331,12 @@ impl World {
         )
     }
 
+    /// Whether a bank's leader calls any table or disk lost, or `None` if it does not answer.
+    pub fn names_a_loss(&mut self, bank: u16) -> Option<bool> {
+        let Answer::Status(status, ..) = self.ask(bank, &Query::Status)? else { return None };
+        Some(status.tables_lost > 0 || !status.disks_lost.is_empty())
+    }
+
     /// How long a write-off of `bank` would still wait, for an operator who reaches only these `others`.
     pub fn write_off_waits(&mut self, bank: u16, others: &[u16]) -> Duration {
         let said = others.iter().filter_map(|&by| match self.ask(by, &Query::Unheard)? {

@@ -53,6 +53,26 @@ fn the_disks_of_its_workers_get_no_copies_since_they_would_hear_of_no_free() {
 }
 
 #[test]
+fn a_new_leader_calls_no_disk_lost_that_may_be_at_that_bank() {
+    let shape = Shape { banks: vec![3, 1], workers: vec![Some(1)], keepers: 1, ..Shape::default() };
+    let mut world = World::new(shape);
+    // Each client puts at its own bank.
+    (0..4).for_each(|_| world.keep_a_table());
+    world.run_until(|world| world.copies(world.worker(0)) == 4);
+    world.run(ms(1000));
+    let (first, far) = (0b111 << world.replicas(0).start, 1 << world.replicas(1).start);
+    world.inject(Fault::CutSets(first, far));
+    world.inject(Fault::CutSets(far, first));
+    world.inject(Fault::Kill(world.leader(0).unwrap()));
+    let said = Vec::from_iter((0..40).filter_map(|_| {
+        world.run(ms(200));
+        world.names_a_loss(0)
+    }));
+    assert!(said.len() > 20 && !said.contains(&true), "{said:?}");
+    world.settle();
+}
+
+#[test]
 fn a_borrowed_table_of_that_bank_delays_no_other_free_and_is_kept() {
     let mut world = cluster();
     let keeper = world.task([Step::Keep(ms(25_000))]);

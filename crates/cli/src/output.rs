@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::io::{self, Write};
 
 use allback::{Error, LogOptions};
-use allback_protocol::text::{one_line, printable};
+use allback_protocol::text::{indented, one_line, printable};
 use serde::Serialize;
 use serde_json::json;
 
@@ -27,7 +27,7 @@ impl Output {
         {
             return;
         }
-        logging.report(printable(format_args!("{error:#}")));
+        logging.report(indented(format_args!("{error:#}")));
         if self.json {
             let mut json = json!({ "error": format!("{error:#}") });
             if let Some(Error::Unreachable { wait: Some(wait), .. }) = error.downcast_ref() {

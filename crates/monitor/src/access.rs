@@ -63,7 +63,8 @@ impl Access {
 }
 
 fn read_password(path: &Path) -> io::Result<String> {
-    match fs::read_to_string(path)?.trim() {
+    let text = allback_protocol::text::of_file(&fs::read(path)?);
+    match text.ok_or_else(|| io::Error::other("the file is no text"))?.trim() {
         "" => Err(io::Error::other("the file is empty")),
         password => Ok(password.into()),
     }

@@ -4,7 +4,7 @@
 //! those. Names and files can change while a node runs, and so lead to a cluster whose machines are all new.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::Read;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -73,11 +73,13 @@ pub async fn look_up(seeds: &[Address], security: &Security) -> Vec<Address> {
 pub fn read_lists(seeds: &[Address]) -> Vec<Address> {
     let read = |seed: &Address| {
         let file = File::open(seed.strip_prefix(LIST)?).ok()?;
-        let text = io::read_to_string(file.take(MAX_FILE_BYTES as u64)).ok()?;
+        let mut saved = Vec::new();
+        file.take(MAX_FILE_BYTES as u64).read_to_end(&mut saved).ok()?;
+        let text = allback_protocol::text::of_file(&saved)?;
         let lines = text.lines().filter_map(|line| line.split('#').next());
         let words = lines.flat_map(|line| line.split(',')).flat_map(str::split_whitespace);
         let bytes = words.clone().map(str::len).sum();
-        let is_list = text.len() < MAX_FILE_BYTES && (1..=MAX_LIST_BYTES).contains(&bytes);
+        let is_list = saved.len() < MAX_FILE_BYTES && (1..=MAX_LIST_BYTES).contains(&bytes);
         is_list.then(|| Vec::from_iter(words.map(Address::from)))
     };
     seeds.iter().flat_map(|seed| read(seed).unwrap_or_else(|| vec![seed.clone()])).collect()
@@ -107,6 +109,7 @@ mod tests {
             read_lists(&seeds)
         };
         assert_eq!(read("#\n".repeat(32766)), ["127.0.0.1:7400"]);
+        assert_eq!(read("\u{feff}".into()), ["127.0.0.1:7400"]);
         assert_eq!(read(" ".repeat(MAX_FILE_BYTES - 4)), seeds);
         assert_eq!(read("a:1 ".repeat(MAX_LIST_BYTES)), seeds);
     }

@@ -81,6 +81,11 @@ impl Role {
         matches!(self, Role::Operator | Role::Replica)
     }
 
+    /// Whether it may read the copy of a job that is being suspended, which has every task.
+    pub fn may_read_cuts(self) -> bool {
+        !matches!(self, Role::Watcher | Role::Worker)
+    }
+
     /// Whether it may make `request`.
     pub fn may_request(self, request: &Request) -> bool {
         match request {

@@ -133,6 +133,8 @@ pub enum Need {
     Backup(String),
     /// A protected job's tasks have all finished, and a client must find the tables of its results.
     Confirmation,
+    /// What listens at this address of the bank is of another release.
+    SameRelease(Address),
 }
 
 const WORKER: &str = "`allback worker --dir DIR --domain NAME`";
@@ -161,6 +163,7 @@ impl Wait {
             Need::RightFolder(_) => "right_folder",
             Need::LostDisks(_) => "lost_disks",
             Need::Stop(_) => "stop",
+            Need::SameRelease(_) => "same_release",
             Need::Witnesses(_) => "witnesses",
             Need::RightCluster(_) => "right_cluster",
             Need::SoundDisks(_) => "halted",
@@ -202,6 +205,7 @@ impl Wait {
             Need::AnyReplica(addresses) => {
                 format!("no replica of bank {bank} answers at {}", list(addresses))
             }
+            Need::SameRelease(address) => format!("bank {bank} runs another release, at {address}"),
             Need::RightCluster(reason) => format!("bank {bank} turns callers away: {reason}"),
             Need::SoundDisks(reason) => format!("bank {bank} has halted: {reason}"),
             Need::OwnNumber(addresses) => format!(
@@ -350,6 +354,9 @@ impl Wait {
                 "run {start} wherever the bank last had a seat. If that is not enough, start its \
                  replicas with the other release, and run that one's `allback stop --bank {bank}`"
             ),
+            Need::SameRelease(_) => format!(
+                "run that release's `allback stop --bank {bank}`, and then this one's {start}"
+            ),
             Need::LostDisks(_) => format!("bring back one of their disks, and run {start} on it"),
             Need::RightCluster(_) => format!(
                 "run {start} on this cluster's folders or, if the other banks were restored, \
@@ -423,7 +430,7 @@ impl Wait {
     }
 }
 
-/// Leaves one of each wait, and no word of the silence of a bank that is known to have halted.
+/// Leaves one of each wait, and no word of the silence of a bank that is known to have halted, or to run another release.
 ///
 /// A bank cannot tell a broken link from a peer that is down, so a link counts only if both ends name it.
 pub fn tidy(waits: &mut Vec<Wait>) {
@@ -434,10 +441,20 @@ pub fn tidy(waits: &mut Vec<Wait>) {
         }
         _ => true,
     });
-    let has_halted = |wait: &&Wait| matches!(wait.need, Need::SoundDisks(_));
-    let halted: Vec<_> = waits.iter().filter(has_halted).map(|wait| wait.bank).collect();
-    for wait in std::mem::take(waits) {
-        let is_explained = matches!(wait.need, Need::AnyReplica(_)) && halted.contains(&wait.bank);
+    let banks_with = |is_it: fn(&Need) -> bool| {
+        Vec::from_iter(named.iter().filter(|wait| is_it(&wait.need)).map(|wait| wait.bank))
+    };
+    let halted = banks_with(|need| matches!(need, Need::SoundDisks(_)));
+    let outdated = banks_with(|need| matches!(need, Need::SameRelease(_)));
+    for mut wait in std::mem::take(waits) {
+        if let Need::Witnesses(banks) = &mut wait.need {
+            banks.retain(|bank| !outdated.contains(bank));
+        }
+        let is_explained = match &wait.need {
+            Need::AnyReplica(_) => halted.contains(&wait.bank),
+            Need::Witnesses(banks) => banks.is_empty(),
+            _ => false,
+        };
         if !is_explained && !waits.contains(&wait) {
             waits.push(wait);
         }

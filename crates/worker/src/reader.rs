@@ -30,8 +30,8 @@ pub struct Reader<T> {
     revoked: Option<Vec<Credential>>,
     /// When and why it was first turned away since its last welcome.
     rejection: Option<(Time, String)>,
-    /// What an address that is of another bank has said since then.
-    wrong_bank: Option<String>,
+    /// Where and when another release last answered.
+    other_release: Option<(Address, Time)>,
     estrangement: Option<String>,
     guides: Vec<BankInfo>,
     /// When any replica was last heard.
@@ -58,7 +58,7 @@ impl<T> Reader<T> {
             turned_away: None,
             revoked: None,
             rejection: None,
-            wrong_bank: None,
+            other_release: None,
             estrangement: None,
             guides: Vec::new(),
             heard_at: Time::ZERO,
@@ -110,10 +110,8 @@ impl<T> Reader<T> {
         self.needs
             .retain(|&said_on, _| said_on != link && self.dialer.links().any(|l| l == said_on));
         let message = self.dialer.handle_link(event, now);
-        if let Some(FromBank::WrongBank(reason)) = message {
-            // Nodes are given the addresses of several banks on purpose, and look for the first at all of them.
-            let is_expected = self.bank == BankId::FIRST && !self.guides.is_empty();
-            self.wrong_bank = Some(reason).filter(|_| !is_expected);
+        // It says nothing of the right one. If every address says so, this reader is turned away.
+        if matches!(message, Some(FromBank::WrongBank(_))) {
             return None;
         }
         // A replica that hangs may still shake hands.
@@ -128,7 +126,7 @@ impl<T> Reader<T> {
             FromBank::Leaderless(need @ Need::SoundDisks(_)) => self.halt = Some(need),
             FromBank::Leaderless(need) => _ = self.needs.insert(link, need),
             FromBank::Welcome { cluster, position, .. } => {
-                (self.rejection, self.halt, self.wrong_bank) = (None, None, None);
+                (self.rejection, self.halt, self.other_release) = (None, None, None);
                 if position < self.position {
                     self.estrangement = Some(format!("bank {} has been rolled back", self.bank));
                 }
@@ -162,6 +160,11 @@ impl<T> Reader<T> {
             _ => {}
         }
         None
+    }
+
+    /// Learns that what listens at `address` is of another release.
+    pub fn handle_other_release(&mut self, address: &Address, now: Time) {
+        self.other_release = Some((address.clone(), now));
     }
 
     /// Does what has fallen due.
@@ -204,8 +207,8 @@ impl<T> Reader<T> {
         } else if now >= self.heard_at + SILENCE {
             let own = self.guides.iter().find(|it| it.id == self.bank);
             let addresses = own.map_or_else(|| self.dialer.addresses(), |it| it.replicas.clone());
-            let silent = || Need::AnyReplica(addresses);
-            self.wrong_bank.clone().map_or_else(silent, Need::RightCluster)
+            let other = self.other_release.clone().filter(|(_, at)| now < *at + REJECTION);
+            other.map_or(Need::AnyReplica(addresses), |(address, _)| Need::SameRelease(address))
         } else {
             self.needs.values().max().filter(|_| self.dialer.leader().is_none())?.clone()
         };
@@ -249,6 +252,11 @@ fn only_if_every_address_is_of_another_bank_is_a_reader_turned_away() {
         assert_eq!(reader.take_turned_away().is_some(), is_hopeless);
         assert_eq!(reader.estrangement().is_some(), is_hopeless);
         let need = reader.wait(Duration::from_secs(60)).unwrap().need;
-        assert_eq!(need, Need::RightCluster("this is bank 1".into()));
+        // The right bank may only be restarting, so nothing calls for a restore.
+        let expected = match is_hopeless {
+            true => Need::RightCluster("this is bank 1".into()),
+            false => Need::AnyReplica(reader.replicas()),
+        };
+        assert_eq!(need, expected);
     }
 }

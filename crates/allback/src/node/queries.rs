@@ -292,6 +292,9 @@ async fn serve(
         // Anybody may listen at a replica's address, and say anything in a handshake. So that ends a
         // greeting only once no other address has led to a replica.
         let mut refusal = hub.take_refusal();
+        if let Some(NetError::OtherVersion { peer, .. }) = &refusal {
+            reader.handle_other_release(peer, born.elapsed());
+        }
         let mut turned_away = reader.take_turned_away().map(Error::TurnedAway);
         if greeter.is_some() {
             // The same goes for an address that has passed to another cluster, which refuses faster

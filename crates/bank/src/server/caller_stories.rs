@@ -1,6 +1,6 @@
 //! What a leader tells its callers, when some of them mean harm.
 
-use allback_protocol::commit::{Commit, Reply, Request, WorkerDemand};
+use allback_protocol::commit::{Commit, Refusal, Reply, Request, WorkerDemand};
 use allback_protocol::credential::{Credential, Role};
 use allback_protocol::fleet::Inbox;
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
@@ -169,6 +169,25 @@ fn a_worker_that_first_hears_from_its_bank_after_a_revocation_takes_a_new_secret
     let must_move = |sent: Vec<_>| sent.iter().any(|(_, it)| matches!(it, FromBank::Rejoin));
     assert!(must_move(story.call(3, Role::Worker, Caller::Joining(worker(1)))));
     assert!(!must_move(story.call(4, Role::Worker, Caller::Joining(worker(4)))));
+}
+
+#[test]
+fn only_those_who_may_suspend_a_job_may_read_its_cut() {
+    let (mut story, bank) = (Story::new(), BankId::FIRST);
+    let job = allback_protocol::JobId::new(bank, 0);
+    let cut = allback_protocol::suspension::CutId { job, home: bank, serial: 0 };
+    for (link, role) in (1..).zip([Role::Watcher, Role::Worker, Role::Client]) {
+        story.call(link, role, Caller::Reader);
+        story.send(
+            link,
+            role,
+            &ToBank::Query { id: 1, query: Query::CutPage { cut, bank, page: 0 } },
+        );
+        let is_refusal = |(_, it): &(_, FromBank)| {
+            matches!(it, FromBank::Answer { answer: Answer::Refused(Refusal::NotAllowed(_)), .. })
+        };
+        assert_eq!(story.run(2).iter().any(is_refusal), role != Role::Client);
+    }
 }
 
 #[test]

@@ -190,6 +190,7 @@ impl Leader {
         self.note_who_is_away(state, now);
         let (ServerState { bank, links, .. }, doubts) = (state, self.doubts());
         self.placer.handle_away(bank.directory.ids().filter(|&id| bank.directory.is_away(id)));
+        self.placer.handle_hearing(self.peers.iter().all(|(_, peer)| peer.trades(now)));
         let pause = TICK * (self.peers.len() / ACKS_PER_TICK).min(MOST_TICKS_UNACKED) as u32;
         for (&id, peer) in self.peers.iter_mut() {
             if bank.channels.get(id).is_some() && now >= peer.ack_at {

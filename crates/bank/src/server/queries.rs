@@ -47,6 +47,7 @@ pub(super) fn take(
     let refusal = match &query {
         Query::Request(request) if !role.may_request(request) => Some(Refusal::NotAllowed(role)),
         Query::WriteOff(..) if !role.may_remove() => Some(Refusal::NotAllowed(role)),
+        Query::CutPage { .. } if !role.may_read_cuts() => Some(Refusal::NotAllowed(role)),
         // That only shows the way, so it does no harm if the state is old.
         _ => leader.check_home(bank, &query, now).err(),
     };

@@ -83,6 +83,8 @@ pub struct Placer {
     trials: BTreeMap<TableId, BTreeSet<DiskId>>,
     sweep: Sweep,
     informed_at: Time,
+    /// Whether some bank is unheard just now. Any disk may be at one of its workers.
+    misses_a_bank: bool,
     growth: Growth,
     actions: VecDeque<Action>,
 }
@@ -157,6 +159,7 @@ impl Placer {
             sweep: Sweep { starts: now + SWEEP_PAUSE, ..Sweep::default() },
             meeting: None,
             informed_at: now + WARM_UP,
+            misses_a_bank: false,
             growth: Growth::default(),
             actions: VecDeque::new(),
         }
@@ -314,6 +317,11 @@ impl Placer {
         self.disk_list.set_away(banks);
     }
 
+    /// Learns whether every other bank is heard. Nothing is called lost unless so.
+    pub fn handle_hearing(&mut self, hears_every_bank: bool) {
+        self.misses_a_bank = !hears_every_bank;
+    }
+
     /// Learns that `change` has been applied to `catalog`.
     pub fn handle_applied(&mut self, change: &Change, catalog: &Catalog) {
         let changed = match change {
@@ -401,18 +409,22 @@ impl Placer {
     /// Some of the tables that readers have long been asking for, with no copy on a live worker. Each
     /// job whose tasks are among those readers comes with at least one.
     pub fn missed(&self) -> impl Iterator<Item = (TableId, Option<allback_protocol::JobId>)> {
-        self.missed.for_long().into_iter()
+        self.missed.for_long().into_iter().filter(|_| !self.misses_a_bank)
     }
 
     /// How many saved tables had no copy on a live worker, in the last sweep.
     pub fn without_copies(&self) -> u64 {
-        self.last_census().map_or(0, |it| it.lost).min(self.tables)
+        self.census_of_losses().map_or(0, |it| it.lost).min(self.tables)
     }
 
     /// The disks that those were on, but for any that has come back since or was written off.
     pub fn lost_disks(&self) -> Vec<DiskId> {
-        let disks = self.last_census().into_iter().flat_map(|it| &it.lost_disks);
+        let disks = self.census_of_losses().into_iter().flat_map(|it| &it.lost_disks);
         disks.copied().filter(|&disk| self.disk_list.by_disk(disk).is_none()).collect()
+    }
+
+    fn census_of_losses(&self) -> Option<&Census> {
+        self.last_census().filter(|_| !self.misses_a_bank)
     }
 
     fn last_census(&self) -> Option<&Census> {

@@ -285,7 +285,7 @@ pub fn retry_with(job: &Job, program: &Program, client: &Client) -> Result<()> {
 pub fn delete(Name { name, client }: Name, out: Output) -> Result<Exit> {
     with_client(client, move |client| {
         find(client, &name)?.delete()?;
-        out.print(json!({ "deleted": name }), format_args!("job {name}: deleted"))?;
+        out.print(json!({ "deleted": name }), format_args!("job {}: deleted", one_line(&name)))?;
         Ok(Exit::Success)
     })
 }

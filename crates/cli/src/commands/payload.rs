@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::Read;
 
 use allback_protocol::limits::MAX_PAYLOAD_BYTES;
+use allback_protocol::text;
 
 /// The text itself, or that of the file whose name follows an `@`.
 pub fn read(argument: &str) -> Result<String, String> {
@@ -17,10 +18,8 @@ pub fn read(argument: &str) -> Result<String, String> {
     if bytes.len() > most {
         return Err(format!("a task may have at most {MAX_PAYLOAD_BYTES} bytes"));
     }
-    match encoding_rs::UTF_8.decode(&bytes) {
-        (text, _, false) => Ok(text.into()),
-        _ => Err(format!("{path} is neither UTF-8, nor UTF-16 with a byte order mark")),
-    }
+    text::of_file(&bytes)
+        .ok_or_else(|| format!("{path} is neither UTF-8, nor UTF-16 with a byte order mark"))
 }
 
 #[test]

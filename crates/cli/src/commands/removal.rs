@@ -162,6 +162,10 @@ fn write_off_bank(bank: BankId, is_stopped: bool, client: &Client, out: Output) 
     if is_stopped {
         client.write_off_stopped_bank(bank)?;
     } else {
+        let mut waits = client.status()?.waits.into_iter().filter(|wait| wait.bank == bank);
+        if let Some(wait) = waits.find(|wait| matches!(wait.need, Need::SameRelease(_))) {
+            bail!("it is not lost: {wait}");
+        }
         let wait = client.bank_may_serve_for(bank)?;
         if wait > BRIEF_WAIT {
             note(format_args!(

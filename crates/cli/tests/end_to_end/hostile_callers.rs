@@ -175,6 +175,9 @@ fn a_name_forges_no_line_on_a_terminal() {
     expect_plain(up.command("explain").arg(forged));
     job.cancel().and_then(|()| job.wait()).unwrap();
     expect_plain(&mut up.command("events"));
+    expect_plain(up.command("delete").arg(forged));
+    let error = run(up.command("cancel").arg(forged)).stderr;
+    assert!(error.contains("write-off") && !error.contains("\nRun"), "{error:?}");
 }
 
 fn asking(requests: impl IntoIterator<Item = Request>) -> Commit<'static> {

@@ -92,6 +92,30 @@ fn a_missing_bank_and_one_of_another_cluster_are_shown_as_waits() {
 }
 
 #[test]
+fn a_bank_of_another_release_is_named_so_and_is_not_written_off() {
+    let turn = Turn::take();
+    let mut site = Site::start(&turn, 2);
+    let client = connect(&site.join());
+    eventually("both banks answer", || client.status().is_ok_and(|it| it.banks.len() == 2));
+    (0..3).for_each(|seat| site.stop(1, seat));
+    let listener = TcpListener::bind(&site.addresses[1][0]).unwrap();
+    thread::spawn(move || {
+        for mut caller in listener.incoming().flatten() {
+            let mut hello = [0; 13];
+            if caller.read_exact(&mut hello).is_ok() {
+                // The version follows the name.
+                hello[7] ^= 1;
+                _ = caller.write_all(&hello);
+            }
+        }
+    });
+    assert_eq!(site.expect_wait("status", "same_release")["bank"], 1);
+    let said = site.ask("status").stdout;
+    assert!(!said.contains("write-off"), "{said}");
+    site.ask("write-off bank 1").assert_error("runs another release");
+}
+
+#[test]
 fn a_new_bank_whose_number_is_taken_and_one_that_has_halted_are_shown_as_waits() {
     let turn = Turn::take();
     let mut site = Site::start(&turn, 2);

@@ -114,6 +114,18 @@ fn replicas_that_are_killed_around_the_barrier_cost_no_task() {
 
 #[test]
 fn a_replica_that_misses_the_barrier_or_whose_state_is_damaged_catches_up() {
+    catches_up_after(|state| _ = state.pop());
+}
+
+#[test]
+fn a_state_whose_first_line_is_damaged_does_not_pass_for_a_later_releases() {
+    catches_up_after(|state| {
+        let end = state.iter().position(|&byte| byte == b'\n').unwrap();
+        state[end - 1] = b'9';
+    });
+}
+
+fn catches_up_after(damage: fn(&mut Vec<u8>)) {
     let turn = Turn::take();
     let mut site = Site::start(&turn, 1);
     let (client, _worker) = (connect(&site.join()), site.test_worker());
@@ -123,8 +135,9 @@ fn a_replica_that_misses_the_barrier_or_whose_state_is_damaged_catches_up() {
     assert_eq!(site.ask("stop --json").json()["missed"], json!([site.addresses[0][0]]));
     assert_eq!(site.running.remove(&(0, 1)).unwrap().finish().code, Some(8));
     let file = site.dir(0, 1).join("portable-state");
-    let state = fs::read(&file).unwrap();
-    fs::write(&file, &state[..state.len() - 1]).unwrap();
+    let mut state = fs::read(&file).unwrap();
+    damage(&mut state);
+    fs::write(&file, state).unwrap();
 
     site.running.clear();
     site.run_all();

@@ -162,11 +162,19 @@ fn open(path: &Path) -> Result<BufReader<File>, ReadError> {
     match number.and_then(|number| number.trim_end().parse().ok()) {
         None | Some(0) => Err(ReadError::Damaged(path.into())),
         Some(..=FORMAT) => Ok(file),
+        // No checksum covers the line.
+        Some(_) if is_of_a_known_format(file) => Err(ReadError::Damaged(path.into())),
         Some(format) => {
             let cause = format!("its format is {format}, and this release reads up to {FORMAT}");
             Err(Error::LaterRelease { path: path.into(), cause }.into())
         }
     }
+}
+
+fn is_of_a_known_format(file: impl BufRead) -> bool {
+    first_frame(file)
+        .and_then(|mut it| portable::read(&mut it))
+        .is_ok_and(|it: Head| it.format <= FORMAT)
 }
 
 fn first_frame(file: impl BufRead) -> io::Result<impl Read> {

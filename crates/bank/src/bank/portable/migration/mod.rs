@@ -6,6 +6,7 @@
 mod job_parts;
 mod local_epochs;
 mod names;
+mod splice;
 mod tree;
 mod turns;
 mod whole_parts;
@@ -35,12 +36,22 @@ pub(super) const STEPS: &[&[Step]] = &[
     &[turns::enter_jobs],
 ];
 
-/// The same for each value that follows the bank.
+/// The one field of the bank that each list looks at, if it needs no more. The rest then need not be in memory twice.
+const FIELDS: [Option<&[&str]>; STEPS.len()] = [None, None, Some(&["parts", "rosters"])];
+
+/// The steps for each value that follows the bank.
 const STEPS_OF_PARTS: [&[Step]; STEPS.len()] = [&[job_parts::strip_runs], &[], &[]];
 
 /// Reads a bank that was written in `format`.
 pub(super) fn read_bank(source: &mut dyn Read, format: u32) -> io::Result<Bank> {
-    read_after(&STEPS[format as usize - 1..], source)
+    let first = format as usize - 1;
+    let (due, fields) = (&STEPS[first..], &FIELDS[first..]);
+    match fields.first() {
+        Some(&Some(path)) if fields.iter().all(|it| *it == Some(path)) => {
+            splice::read(source, path, |tree| take_steps(due, tree))
+        }
+        _ => read_after(due, source),
+    }
 }
 
 pub(super) fn read_part(source: &mut dyn Read, format: u32) -> io::Result<Part> {
@@ -57,8 +68,12 @@ fn read_after<T: DeserializeOwned>(due: &[&[Step]], source: &mut dyn Read) -> io
         return read(source);
     }
     let mut tree = Tree::read(source)?;
-    due.iter().copied().flatten().try_for_each(|step| step(&mut tree))?;
+    take_steps(due, &mut tree)?;
     tree.parse()
+}
+
+fn take_steps(due: &[&[Step]], tree: &mut Tree) -> io::Result<()> {
+    due.iter().copied().flatten().try_for_each(|step| step(tree))
 }
 
 /// Shows `edit` the name and the contents of each `Item` that is on its way to another bank, and drops those for

@@ -3,7 +3,7 @@
 //! A state may have millions of tasks. As a full tree, such as that of the crate `rmpv`, each would take
 //! kilobytes, and a bank that was stopped with a large frontier could not start again.
 
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 
 use bytes::Bytes;
 use serde::de::{DeserializeOwned, IgnoredAny};
@@ -21,10 +21,9 @@ pub(in crate::bank) enum Tree {
 impl Tree {
     /// Reads one value, and nothing of what follows it.
     pub fn read(source: &mut dyn Read) -> io::Result<Tree> {
-        let mut copying = Copying(source, Vec::new());
-        IgnoredAny::deserialize(&mut rmp_serde::Deserializer::new(&mut copying))
-            .map_err(invalid)?;
-        Ok(Tree::Closed(copying.1.into()))
+        let mut bytes = Vec::new();
+        copy_value(source, &mut bytes)?;
+        Ok(Tree::Closed(bytes.into()))
     }
 
     pub fn of(value: &impl Serialize) -> io::Result<Tree> {
@@ -108,9 +107,10 @@ impl Tree {
         Ok(self.entries()?.iter().position(|(key, _)| is_named(key)))
     }
 
-    fn append_to(&self, bytes: &mut Vec<u8>) -> io::Result<()> {
+    /// Writes it as one value.
+    pub fn append_to(&self, bytes: &mut impl Write) -> io::Result<()> {
         match self {
-            Tree::Closed(value) => bytes.extend_from_slice(value),
+            Tree::Closed(value) => bytes.write_all(value)?,
             Tree::List(items) => {
                 rmp::encode::write_array_len(bytes, items.len() as u32)?;
                 items.iter().try_for_each(|item| item.append_to(bytes))?;
@@ -132,12 +132,19 @@ fn split_off(whole: &Bytes, rest: &mut &[u8]) -> io::Result<Tree> {
     Ok(Tree::Closed(whole.slice(start..whole.len() - rest.len())))
 }
 
-/// Keeps a copy of all that is read through it.
-struct Copying<R>(R, Vec<u8>);
+/// Copies one value, and reads nothing of what follows it.
+pub(super) fn copy_value(source: &mut dyn Read, sink: &mut dyn Write) -> io::Result<()> {
+    let mut copying = rmp_serde::Deserializer::new(Copying(source, sink));
+    IgnoredAny::deserialize(&mut copying).map(drop).map_err(invalid)
+}
 
-impl<R: Read> Read for Copying<R> {
+/// Writes out all that is read through it.
+struct Copying<'a>(&'a mut dyn Read, &'a mut dyn Write);
+
+impl Read for Copying<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.0.read(buffer).inspect(|&len| self.1.extend_from_slice(&buffer[..len]))
+        let len = self.0.read(buffer)?;
+        self.1.write_all(&buffer[..len]).map(|()| len)
     }
 }
 
