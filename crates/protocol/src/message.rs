@@ -131,6 +131,8 @@ pub enum ToBank<'a> {
     Piece(#[serde(with = "serde_bytes")] &'a [u8]),
     /// How many slots a worker keeps for light jobs.
     Kept(crate::reserve::Kept),
+    /// A worker has heard its [notice](FromBank::Notice).
+    Noticed,
 }
 
 /// What a bank sends to a caller.
@@ -639,8 +641,8 @@ pub enum Answer {
     Position(u64),
     /// The same, and an id that is no later than that of any job which the bank starts from now on.
     NextJob(u64, JobId),
-    /// The workers that were given notice, and their disks.
-    Draining(Vec<(WorkerId, Option<DiskId>)>),
+    /// The workers that were given notice and their disks, and those of them that have not answered it yet.
+    Draining(Vec<(WorkerId, Option<DiskId>)>, Vec<WorkerId>),
     /// What its tables would lose, if it can tell.
     Reliance(Option<Reliance>),
     /// The disks and tables that it has no record of.

@@ -10,18 +10,31 @@ use crate::Error;
 /// A worker that has been asked to leave, and its disk.
 type Draining = (WorkerId, Option<DiskId>);
 
+#[derive(Default)]
+pub struct Notices {
+    pub draining: Vec<Draining>,
+    pub silent: Vec<WorkerId>,
+}
+
 impl Client {
     /// Asks `workers` to leave as SIGTERM does, and returns those that are still there, with their disks.
     /// Repeating it is harmless. It returns nothing if a bank does not answer.
     pub fn drain(&self, workers: &[WorkerId]) -> Result<Option<Vec<Draining>>, Error> {
-        let mut draining = Vec::new();
+        Ok(self.give_notice(workers)?.map(|it| it.draining))
+    }
+
+    /// The same, and which of those have not answered yet.
+    #[doc(hidden)]
+    pub fn give_notice(&self, workers: &[WorkerId]) -> Result<Option<Notices>, Error> {
+        let mut notices = Notices::default();
         for (_, answer) in self.query_every_bank(Query::Drain(workers.into()))? {
-            match answer {
-                Some(Answer::Draining(more)) => draining.extend(more),
-                other => return unanswered(other),
-            }
+            let Some(Answer::Draining(draining, silent)) = answer else {
+                return unanswered(answer);
+            };
+            notices.draining.extend(draining);
+            notices.silent.extend(silent);
         }
-        Ok(Some(draining))
+        Ok(Some(notices))
     }
 
     /// What the saved tables would lose with these `disks`, and with all that have no worker. It returns nothing

@@ -52,6 +52,8 @@ pub(super) struct Attendance {
     pub silent_for: Duration,
     pub line: Option<WorkerLink>,
     pub usage: Usage,
+    /// Whether it has answered an operator's notice.
+    pub has_notice: bool,
     /// How many tasks it was asked to shed, and until when they are expected.
     pub shedding: (u32, Time),
     pub slots: SlotWatch,

@@ -172,6 +172,24 @@ fn a_worker_that_first_hears_from_its_bank_after_a_revocation_takes_a_new_secret
 }
 
 #[test]
+fn a_worker_counts_as_silent_until_it_has_answered_its_notice() {
+    let mut story = Story::new();
+    story.call(1, Role::Worker, Caller::Joining(worker(1)));
+    story.call(2, Role::Operator, Caller::Reader);
+    let named = vec![WorkerId { bank: BankId::FIRST, serial: 0 }];
+    let ask = |story: &mut Story, id| {
+        story.send(2, Role::Operator, &ToBank::Query { id, query: Query::Drain(named.clone()) });
+        story.run(2).into_iter().find_map(|(_, it)| match it {
+            FromBank::Answer { answer: Answer::Draining(_, silent), .. } => Some(silent),
+            _ => None,
+        })
+    };
+    assert_eq!(ask(&mut story, 1).unwrap(), named);
+    story.send(1, Role::Worker, &ToBank::Noticed);
+    assert_eq!(ask(&mut story, 2).unwrap(), []);
+}
+
+#[test]
 fn only_those_who_may_suspend_a_job_may_read_its_cut() {
     let (mut story, bank) = (Story::new(), BankId::FIRST);
     let job = allback_protocol::JobId::new(bank, 0);

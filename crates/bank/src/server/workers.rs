@@ -125,6 +125,7 @@ impl Leader {
             }
             ToBank::Deal(to, message) => super::deals::pass_on(self, state, to, message, now),
             ToBank::Kept(report) => self.reserves.handle_report(&mut line.keeping, report),
+            ToBank::Noticed => attendance.has_notice = true,
             ToBank::Stuck(runs) => line.stuck = runs,
             ToBank::Usage(usage) => attendance.usage = usage,
             // A client holds a table that is not saved yet only if it is that table's putter.

@@ -126,6 +126,22 @@ fn drain_of_hosts_whose_workers_are_all_down_does_not_forget_their_tables() {
 }
 
 #[test]
+fn drain_fails_for_a_worker_that_never_heard_its_notice_but_not_for_one_that_was_killed() {
+    let turn = Turn::take();
+    let machines = Machines::start(&turn, 1, 3);
+    let [silent, killed, _other] = [3, 4, 5].map(|n| machines.worker(n));
+    machines.expect_workers(3);
+    signal(silent.pid(), libc::SIGSTOP);
+    drop(killed);
+    let drains = [3, 4].map(|n| Process::capture(&mut machines.command(&format!("drain m{n}"))));
+    let [of_silent, of_killed] = drains.map(Process::finish);
+    // On a busy machine the fence may come first.
+    let is_late = |it: &Ran| it.stderr.contains("no worker runs");
+    assert!(is_late(&of_silent) || of_silent.stderr.contains("fell silent"), "{of_silent:?}");
+    assert!(is_late(&of_killed) || of_killed.code == Some(0), "{of_killed:?}");
+}
+
+#[test]
 fn a_worker_that_starts_during_a_drain_is_drained_too() {
     let turn = Turn::take();
     let mut machines = Machines::start(&turn, 1, 4);

@@ -121,7 +121,10 @@ impl Worker {
             Some(FromBank::Guides(_, banks)) => self.events.push_back(Event::Guides(banks)),
             Some(FromBank::Move) => self.lifecycle.move_out(Stage::Draining),
             Some(FromBank::Stopped) => self.is_cluster_stopped = true,
-            Some(FromBank::Notice) => self.events.push_back(Event::Notice),
+            Some(FromBank::Notice) => {
+                self.session.send(&ToBank::Noticed, now);
+                self.events.push_back(Event::Notice);
+            }
             Some(FromBank::Rejoin) => self.lifecycle.dismiss(),
             Some(FromBank::MoveTo(bank)) => self.lifecycle.relocate(bank, now),
             Some(FromBank::Fenced) => {

@@ -64,6 +64,7 @@ pub fn run(Args { hosts, wait, timeout, client: options }: Args, out: Output) ->
         let mut workers = Workers::new(hosts.iter().filter(|it| !is_address(it)), &status);
         let mut replicas = Replicas::new(&hosts, &options);
         persist(timeout, &names, || round(client, &mut workers, &mut replicas, wait))?;
+        workers.check_notices(&client.status()?)?;
 
         let (workers, replicas) = (workers.count(), replicas.count());
         let who = match (workers, replicas) {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use allback::status::{ClusterStatus, Fence, WorkerStatus};
 use allback::{Client, DiskId, WorkerId};
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 
 use super::{Obstacle, RESTART};
 
@@ -15,6 +15,8 @@ pub struct Workers {
     /// Each process that was ever found, by host and process id, and its identity at that time.
     found: BTreeMap<(String, u32), WorkerId>,
     disks: BTreeSet<DiskId>,
+    /// Those whose notice was sent and not answered, with their hosts. One that is behind a cut comes back without it.
+    silent: BTreeMap<WorkerId, String>,
     /// Those that were fenced, and until when each is expected back. They have not left of their own accord.
     fenced: BTreeMap<WorkerId, Instant>,
     /// How many tables were short when copying was last seen to go on, and when that was.
@@ -48,7 +50,14 @@ impl Workers {
         let age = |fence: &Fence| unix_time.saturating_sub(Duration::from_millis(fence.unix_ms));
         let back_by = |fence| Instant::now() + RESTART.saturating_sub(age(fence));
         let fenced = fences(status, &hosts).map(|it| (it.worker, back_by(it))).collect();
-        Workers { hosts, found: BTreeMap::new(), disks: BTreeSet::new(), fenced, headway: None }
+        Workers {
+            hosts,
+            found: BTreeMap::new(),
+            disks: BTreeSet::new(),
+            silent: BTreeMap::new(),
+            fenced,
+            headway: None,
+        }
     }
 
     pub fn count(&self) -> usize {
@@ -63,9 +72,28 @@ impl Workers {
         if present.is_empty() {
             return Ok(None);
         }
-        let notified = client.drain(&present)?.unwrap_or_default();
-        self.disks.extend(notified.iter().filter_map(|&(_, disk)| disk));
-        Ok((notified.len() < present.len()).then(|| "not all workers have their notice".into()))
+        let notices = client.give_notice(&present)?.unwrap_or_default();
+        self.disks.extend(notices.draining.iter().filter_map(|&(_, disk)| disk));
+        let given = BTreeSet::from_iter(notices.draining.iter().map(|&(id, _)| id));
+        let (silent, heard): (Vec<_>, Vec<_>) = on(status, &self.hosts)
+            .filter(|it| given.contains(&it.id))
+            .partition(|it| notices.silent.contains(&it.id));
+        // Whoever has been fenced on a host that is heard again is back, or has ended.
+        let hosts = BTreeSet::from_iter(heard.iter().map(|it| &it.host));
+        self.silent.retain(|_, host| !hosts.contains(host));
+        self.silent.extend(silent.iter().map(|it| (it.id, it.host.clone())));
+        Ok((heard.len() < present.len()).then(|| "not all workers have their notice".into()))
+    }
+
+    /// Fails if a worker was fenced before it had answered its notice.
+    pub fn check_notices(&self, status: &ClusterStatus) -> Result<()> {
+        match fences(status, &self.hosts).find(|it| self.silent.contains_key(&it.worker)) {
+            Some(Fence { worker, host, .. }) => bail!(
+                "worker {worker} on {host} fell silent before it had its notice. It takes tasks and \
+                 copies again if it comes back, so stop it before you give up its data folder"
+            ),
+            None => Ok(()),
+        }
     }
 
     /// A worker is gone too if it was killed, or was down all along. So only the tables' homes can tell.
