@@ -54,12 +54,11 @@ fn the_disks_of_its_workers_get_no_copies_since_they_would_hear_of_no_free() {
 
 #[test]
 fn a_new_leader_calls_no_disk_lost_that_may_be_at_that_bank() {
-    let shape = Shape { banks: vec![3, 1], workers: vec![Some(1)], keepers: 1, ..Shape::default() };
+    let shape =
+        Shape { banks: vec![3, 1], workers: vec![Some(1); 2], keepers: 2, ..Shape::default() };
     let mut world = World::new(shape);
-    // Each client puts at its own bank.
-    (0..4).for_each(|_| world.keep_a_table());
-    world.run_until(|world| world.copies(world.worker(0)) == 4);
-    world.run(ms(1000));
+    world.keep_a_table();
+    world.run_until(|world| world.report().runs > 0);
     let (first, far) = (0b111 << world.replicas(0).start, 1 << world.replicas(1).start);
     world.inject(Fault::CutSets(first, far));
     world.inject(Fault::CutSets(far, first));
