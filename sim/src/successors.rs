@@ -31,14 +31,15 @@ pub fn successors(seed: u64, trace: bool) -> Report {
     let (old, new) = machines.split_at(3);
     let (well, unwell) = new.split_at(well);
     new.iter().for_each(|&machine| world.inject(Fault::Kill(machine)));
-    (0..TABLES).for_each(|_| world.keep_a_table());
+    // With two that are well, a dead one must first be given up as the place of the third copy. That takes a cloud's notice.
+    let (notice, seconds): (fn(_) -> _, _) =
+        if well.len() == 2 { (Fault::LongNotice, 40) } else { (Fault::Notice, 20) };
+    (0..TABLES).for_each(|_| world.keep_a_table_for(seconds));
     world.run_until(|world| old.iter().all(|&machine| world.copies(machine) == TABLES));
     let tables = world.tables_on(old);
     new.iter().for_each(|&machine| world.inject(Fault::Start(machine)));
     world.run(ms(rng.u64(1500..4000)));
 
-    // With two that are well, a dead one must first be given up as the place of the third copy.
-    let notice = if well.len() == 2 { Fault::LongNotice } else { Fault::Notice };
     let mut faults = Vec::from_iter(old.iter().map(|&it| (rng.u64(500..600), notice(it))));
     let mut has_slow = false;
     for &it in unwell {
@@ -70,9 +71,13 @@ pub fn successors(seed: u64, trace: bool) -> Report {
 impl World {
     /// A client puts and pins a table, and reads it after a job of short tasks that takes 20 s.
     pub fn keep_a_table(&mut self) {
+        self.keep_a_table_for(20);
+    }
+
+    fn keep_a_table_for(&mut self, seconds: u32) {
         let last = self.task([]);
-        let root =
-            (0..40).fold(last, |next, _| self.task([Step::Work(ms(500)), Step::spawn(next)]));
+        let root = (0..2 * seconds)
+            .fold(last, |next, _| self.task([Step::Work(ms(500)), Step::spawn(next)]));
         self.submit(Mission { puts: true, pins: true, ..Mission::new(root) });
     }
 }
