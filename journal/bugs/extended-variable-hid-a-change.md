@@ -6,6 +6,7 @@
 
 **Why.** Any variable passed that the worker's import had extended, since `PATH` differs between machines.
 
-**The fix.** A digest of what the client has added travels too, and the worker's import must have added the same.
+**The fix.** A digest of what the client has added travels too, and the worker's import must have added the same. That also lets a worker pass that had no such variable before.
+The same tester saw `SAT_NUM_THREADS` pass as a library's own. Only those of known libraries are exempt now.
 
 **Test.** "a list that the client extends too", of `test_a_task_agrees_with_its_client_or_is_refused` in `python/tests/test_other_imports.py`.

@@ -21,7 +21,7 @@ NAME = "os.environ"
 # Test runners, notebooks, debuggers and the libraries of numbers set these for themselves.
 OF_TOOLS = re.compile(
     r"(ALLBACK|PYTEST|COV_CORE|COVERAGE|PYDEVD|JPY|KMP)_.*|(GIT_)?PAGER|CLICOLOR(_FORCE)?|FORCE_COLOR"
-    r"|\w+_NUM_THREADS|TERM|MPLBACKEND|LC_CTYPE|PYTHONPATH"
+    r"|(OMP|MKL|\w*BLAS|BLIS|GOTO|NUMEXPR|NUMBA|RAYON)_NUM_THREADS|TERM|MPLBACKEND|LC_CTYPE|PYTHONPATH"
 )
 OF_ENVIRON = "os", "collections.abc"
 EXPANDED = re.compile(r"\$\{?(\w+)")
@@ -88,10 +88,10 @@ def guard(clients: dict[str, bytes], before_imports: dict[str, str], may_read_an
     for name, digest in sorted(it for it in clients.items() if it[0][:1] != "="):
         is_wanted = digest[1:] or (may_read_any and not OF_TOOLS.fullmatch(name))
         # An import may add its folder to a list of the worker's own, such as `PATH`.
-        before, now = before_imports.get(name), os.getenv(name)
-        is_extended = before and now and before != now and before in now
-        if is_extended and not OF_TOOLS.fullmatch(name) and (added := clients.get(f"={name}")):
-            has_clients = _digest(name, value=before).startswith(digest)
+        before, now = before_imports.get(name, ""), os.getenv(name, "")
+        is_extended = bool(before) and before != now and before in now
+        if before != now and not OF_TOOLS.fullmatch(name) and (added := clients.get(f"={name}")):
+            has_clients = is_extended and _digest(name, value=before).startswith(digest)
             is_extended = has_clients or _digest(name, before).startswith(added)
         # The worker gives each process a temporary folder of its own.
         is_right = digest in (_digest(name), _hint(name)) or is_extended or name == "TMPDIR"

@@ -188,7 +188,8 @@ def describe(arguments: bytes, tables: Sequence[_native.TableRef]) -> str:
 
 def from_json(text: bytes) -> tuple[list[object], dict[str, object]]:
     """The arguments of a first task from `allback submit`."""
-    match json.loads(text):
+    given = json.loads(text)
+    match _respelt(given) if _paths.of_folder else given:
         case None:
             return [], {}
         case dict(kwargs):
@@ -197,6 +198,14 @@ def from_json(text: bytes) -> tuple[list[object], dict[str, object]]:
             return args, {}
         case only:
             return [only], {}
+
+
+def _respelt(it: Any) -> Any:
+    if type(it) is dict:
+        return {key: _respelt(value) for key, value in it.items()}
+    return (
+        [*map(_respelt, it)] if type(it) is list else _paths.respell(it) if type(it) is str else it
+    )
 
 
 def shorten(text: bytes) -> str:

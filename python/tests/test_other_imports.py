@@ -129,7 +129,7 @@ CASES = {
         "import gc, packaging\nINPUTS = {}",
         "1",
         "rules.INPUTS['goal'] = os.path.abspath('theory.py')",
-        "rules.packaging and [*map(type, rules.gc.get_referents(rules.INPUTS))]",
+        "rules.packaging and str in map(type, rules.gc.get_referents(rules.INPUTS))",
         "`rules.INPUTS` has the text",
     ),
     "a variable that json would pass over": (
@@ -224,6 +224,20 @@ CASES = {
         "",
         "os.popen('echo $PATH').read()[-4:]",
         "True",
+    ),
+    "a list that only the client had before that": (
+        "import os\nos.environ['STEP'] = '/a:' + os.getenv('STEP', '')",
+        "",
+        "",
+        "os.popen('echo $STEP').read()[:3]",
+        "True",
+    ),
+    "a count of the program's own threads": (
+        "",
+        "",
+        "os.environ['sat_num_threads'.upper()] = '9'",
+        "os.getenv('sat_num_threads'.upper())",
+        "`os.environ['SAT_NUM_THREADS']`",
     ),
     "a list that the client extends too": (
         "import os\nos.environ['PATH'] += ':/a'",

@@ -2,6 +2,7 @@
 
 # ruff: noqa: F811
 
+import json
 import shutil
 import subprocess
 import sys
@@ -368,19 +369,22 @@ def test_a_child_that_gets_code_by_cloudpickle_has_the_programs_own_and_its_set_
 
 def test_a_path_that_its_worker_lacks_leads_into_the_copy(bare, tmp_path):
     text = """
-        import allback
+        import allback, glob
         @allback.setup
         def configure(suite):
             global SUITE
             SUITE = suite
         @allback.task
-        def solve(cx, suite): return [len([*it.glob("*.p")]) for it in (suite, SUITE)]
+        def solve(cx, suite): return [len(glob.glob(f"{it}/*.p")) for it in (suite, SUITE)]
     """
     put({"own/prover.py": text, "own/suite/a.p": "p"})
     suite = tmp_path / "own/suite"
     first = bare._call(allback.Program("own/prover.py", suite).solve, (suite,), {})
     shutil.rmtree("own")
     assert [*bare._submit("lacking", first, 1).results()] == [[1, 1]]
+    # As `allback submit` passes it.
+    as_json = first[0], json.dumps([str(suite)]).encode(), *first[2:]
+    assert [*bare._submit("lacking in JSON", as_json, 2).results()] == [[1, 1]]
 
 
 def test_a_later_task_starts_in_the_folder_that_an_import_has_entered(bare):
