@@ -1,6 +1,7 @@
 //! A place at an S3 address.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -16,6 +17,7 @@ use object_store::{
 };
 use tokio::time::{Instant, sleep};
 
+use crate::answers::Answers;
 use crate::line::Line;
 use crate::location::{Address, key};
 use crate::names::Name;
@@ -31,11 +33,14 @@ const PAUSE: Duration = Duration::from_millis(200);
 const CLOCK_SKEW: Duration = Duration::from_secs(15 * 60);
 
 static LINE: Line = Line::new();
+static ANSWERS: Answers = Answers::new();
 
 #[derive(Clone)]
 pub(crate) struct Bucket {
     s3: AmazonS3,
     prefix: Path,
+    /// Tells the way to its server from any other.
+    server: u64,
     /// The longest that a request has taken, so that a slow line loses only its first tries.
     slowest_ms: Arc<AtomicU64>,
 }
@@ -57,7 +62,8 @@ impl Bucket {
         }
         let s3 = builder.build().map_err(|it| PlaceError::failed(address, it))?;
         let prefix = Path::parse(prefix).map_err(|it| PlaceError::failed(address, it))?;
-        Ok(Bucket { s3, prefix, slowest_ms: Arc::default() })
+        let server = BuildHasherDefault::<DefaultHasher>::new().hash_one((bucket, settings));
+        Ok(Bucket { s3, prefix, server, slowest_ms: Arc::default() })
     }
 
     pub async fn sign(
@@ -77,7 +83,13 @@ impl Bucket {
     /// Returns once the server has given any answer.
     pub async fn knock(&self) -> io::Result<()> {
         _ = self.s3.head(&self.prefix.clone().join("knock")).await;
+        ANSWERS.note(self.server, Instant::now());
         Ok(())
+    }
+
+    /// Whether its server has, to any request of this process.
+    pub fn has_lately_answered(&self) -> bool {
+        ANSWERS.is_recent(self.server, Instant::now())
     }
 
     pub async fn find(&self, name: Name) -> io::Result<()> {
@@ -144,6 +156,7 @@ impl Bucket {
             let began = Instant::now();
             let error = match LINE.carry(bytes, patience, request()).await {
                 Some((Ok(outcome), took)) => {
+                    ANSWERS.note(self.server, Instant::now());
                     self.slowest_ms.fetch_max(took.as_millis() as u64, Relaxed);
                     return Ok(outcome);
                 }

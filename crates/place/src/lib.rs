@@ -13,6 +13,7 @@
 //! The latest manifest is the copy. It may list objects of earlier editions. A [`Draft`] writes one, and a
 //! [`Saved`] reads one. This crate knows nothing of banks or workers: records are only pages of bytes to it.
 
+mod answers;
 mod bucket;
 mod draft;
 mod error;

@@ -103,7 +103,10 @@ impl Storage {
             }
             _ => Storage::in_bucket(address, Some(signed)).await?,
         };
-        storage.knock(REACH_PATIENCE).await.map_err(|it| PlaceError::failed(&storage, it))?;
+        // A server that has just answered is in reach, and may be slow only because it is busy with this very copy.
+        if !matches!(&storage.files, Files::Bucket(bucket) if bucket.has_lately_answered()) {
+            storage.knock(REACH_PATIENCE).await.map_err(|it| PlaceError::failed(&storage, it))?;
+        }
         Ok(Storage { is_guest: true, ..storage })
     }
 

@@ -185,6 +185,14 @@ async fn a_worker_soon_gives_up_on_a_server_that_it_cannot_reach() {
 }
 
 #[tokio::test]
+async fn a_worker_does_not_give_up_a_server_that_has_just_answered_and_is_busy_now() {
+    let storage = place(&[FINE, SILENCE]).await;
+    for _ in 0..2 {
+        guest_of(&storage).await;
+    }
+}
+
+#[tokio::test]
 async fn a_worker_is_told_no_secret_and_can_write_only_what_its_pass_names() {
     let proxy = [
         ("AWS_PROXY_URL", "http://tester:only-for-this-test@127.0.0.1:1"),

@@ -37,7 +37,7 @@ use crate::wire::{
 /// What a copy is made from.
 pub(crate) enum Original {
     /// The bytes of a put, and the run that waits for it.
-    Given(TableBytes, Arc<Manifest>, Option<Putter>),
+    Given(TableBytes, Arc<Manifest>, Option<Putter>, Rank),
     /// This node's own copy, in a repair.
     Saved(Arc<SavedCopy>, Rank),
 }
@@ -84,7 +84,7 @@ const MAX_STREAMS: usize = 6;
 impl Original {
     pub fn manifest(&self) -> &Arc<Manifest> {
         match self {
-            Original::Given(_, manifest, _) => manifest,
+            Original::Given(_, manifest, ..) => manifest,
             Original::Saved(copy, _) => &copy.manifest,
         }
     }
@@ -104,7 +104,7 @@ impl Original {
     }
 
     fn putter(&self) -> Option<Putter> {
-        if let Original::Given(.., putter) = self { *putter } else { None }
+        if let Original::Given(_, _, putter, _) = self { *putter } else { None }
     }
 
     fn spool(&self) -> Option<Arc<Spool>> {
@@ -114,7 +114,7 @@ impl Original {
 
     async fn chunk(&self, index: usize) -> Result<Bytes, Failure> {
         let chunk = match self {
-            Original::Given(bytes, manifest, _) => bytes.chunk(manifest, index).await,
+            Original::Given(bytes, manifest, ..) => bytes.chunk(manifest, index).await,
             Original::Saved(copy, _) => copy.read(index).await,
         };
         chunk.map_err(Failure::Unreadable)
@@ -179,10 +179,8 @@ impl Transfer {
         }
         let (partner, taken) = partner.map(|it| (it.disk, it.taken)).unzip();
         let (chunks, taken) = (Vec::from_iter(0..manifest.chunks()), taken.unwrap_or_default());
-        let sending = &self.node.uplink.begin(match *self.original {
-            Original::Given(..) => Rank::of(manifest.len()),
-            Original::Saved(_, rank) => rank,
-        });
+        let (Original::Given(.., rank) | Original::Saved(_, rank)) = *self.original;
+        let sending = &self.node.uplink.begin(rank);
         let first = Round { transfer: self, sending, chunks, taken, partner };
         let _listening = self.progress.hearing.listen();
         self.node.peers.call(&self.disk, &mut LeadStream(first)).await

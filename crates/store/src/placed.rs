@@ -19,6 +19,7 @@ use crate::patience::Patience;
 use crate::peers::{Exchange, STALLED_AFTER};
 use crate::precedence::Putter;
 use crate::put::{Order, Put, RETRY, other_bytes};
+use crate::uplink::Rank;
 use crate::wire::{Failure, Reply, Request, SAVE_SILENCE, Wish, recv_reply};
 use crate::{StoreError, TableBytes, Unplaced};
 
@@ -40,7 +41,18 @@ impl Placed {
         bytes: TableBytes,
         putter: Option<Putter>,
     ) -> Result<Placed, Unplaced> {
-        let order = Order::new(node, table, bytes, putter).await?;
+        let rank = Rank::of(bytes.len());
+        Placed::ranked(node, table, bytes, putter, rank).await
+    }
+
+    pub async fn ranked(
+        node: Arc<StoreState>,
+        table: TableId,
+        bytes: TableBytes,
+        putter: Option<Putter>,
+        rank: Rank,
+    ) -> Result<Placed, Unplaced> {
+        let order = Order::new(node, table, bytes, putter, rank).await?;
         let seen = Instant::now();
         Ok(Placed { disks: Put::new(&order, Vec::new()).run().await?, order, seen })
     }

@@ -22,6 +22,7 @@ use crate::node::StoreState;
 use crate::patience::Patience;
 use crate::peers::{STALLED_AFTER, Stall};
 use crate::precedence::Putter;
+use crate::uplink::Rank;
 use crate::wire::{Failure, Refusal};
 use crate::{Role, StoreError, TableBytes};
 
@@ -68,12 +69,13 @@ impl Order {
         table: TableId,
         bytes: TableBytes,
         putter: Option<Putter>,
+        rank: Rank,
     ) -> Result<Order, StoreError> {
         let manifest = bytes.manifest().await.map_err(|cause| bytes.blame(&cause))?;
         let putter =
             putter.map(|it| Putter { has_others: it.has_others || bytes.is_spooled(), ..it });
         let (digest, has_others) = (manifest.digest(table), putter.is_some_and(|it| it.has_others));
-        let original = Arc::new(Original::Given(bytes.clone(), manifest, putter));
+        let original = Arc::new(Original::Given(bytes.clone(), manifest, putter, rank));
         Ok(Order { node, table, digest, bytes, original, has_others })
     }
 }

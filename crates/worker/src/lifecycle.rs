@@ -1,6 +1,6 @@
 //! How near an identity is to its end, and where the next should begin.
 //!
-//! Its [`Stage`] only rises, with one exception: a move to a bank with fewer workers may be given up.
+//! Its [`Stage`] only rises, with one exception: a drain that nobody has asked for may be given up, if it takes long.
 
 use std::time::Duration;
 
@@ -10,12 +10,14 @@ use allback_protocol::link::Time;
 /// How long slots may stand idle for the first try to relocate. Each next has twice as long, so even a
 /// worker whose tasks are long moves in the end.
 const FIRST_PATIENCE: Duration = Duration::from_secs(1);
+/// The same for a worker that leaves after its saves. Those may wait for disks that are down.
+const HURRIED_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Stage {
     #[default]
     Working,
-    /// Drains in order to join another bank, and may go back to work instead.
+    /// Drains in order to join anew, and may go back to work instead.
     Relocating,
     /// Starts no more tasks.
     Draining,
@@ -29,8 +31,9 @@ pub(crate) struct Lifecycle {
     stage: Stage,
     is_moving: bool,
     is_dismissed: bool,
-    /// Whether its drain waits only for its saves, and not for its runs.
-    is_hurried: bool,
+    /// Since when it has been due to leave as soon as its saves have ended, whatever runs.
+    hurried_since: Option<Time>,
+    restarts_since: Option<Time>,
     /// How long the next try to relocate may take. None if it must stay at its bank.
     patience: Option<Duration>,
     /// The bank that it was sent to, and when it gives that up.
@@ -67,14 +70,29 @@ impl Lifecycle {
         self.advance(Stage::Draining);
     }
 
-    /// Drains without waiting for runs, unless it is draining for good already.
-    pub fn hurry(&mut self) {
-        self.is_hurried |= self.stage < Stage::Draining;
-        self.advance(Stage::Draining);
+    /// Has it leave without waiting for runs, unless it is draining for good already. It drains only for a while.
+    pub fn hurry(&mut self, now: Time) {
+        if self.stage < Stage::Draining && !self.is_hurried() {
+            (self.stage, self.hurried_since) = (Stage::Relocating, Some(now));
+        }
     }
 
     pub fn is_hurried(&self) -> bool {
-        self.is_hurried
+        self.hurried_since.is_some()
+    }
+
+    pub fn is_about_to_leave(&self) -> bool {
+        self.is_draining() || self.is_working() && self.is_hurried()
+    }
+
+    pub fn restart(&mut self, now: Time) {
+        self.restarts_since.get_or_insert(now);
+        self.advance(Stage::Draining);
+    }
+
+    /// For how long it has drained in order to restart.
+    pub fn restarting_for(&self, now: Time) -> Option<Duration> {
+        self.restarts_since.map(|since| now.saturating_sub(since))
     }
 
     pub fn must_leave(&self) -> bool {
@@ -101,9 +119,14 @@ impl Lifecycle {
         self.destination.map(|(bank, _)| bank)
     }
 
-    /// Goes back to work if the running tasks have not ended in time for a relocation.
+    /// Goes back to work if the running tasks have not ended in time for a relocation, or the saves for a hurried one.
     pub fn handle_timeout(&mut self, now: Time) {
-        if self.stage == Stage::Relocating && self.destination.take_if(|it| it.1 <= now).is_some() {
+        if self.stage != Stage::Relocating {
+            return;
+        }
+        self.destination.take_if(|it| it.1 <= now);
+        let awaits_saves = self.hurried_since.is_some_and(|since| now < since + HURRIED_PATIENCE);
+        if self.destination.is_none() && !awaits_saves {
             self.stage = Stage::Working;
         }
     }

@@ -1,5 +1,7 @@
 //! The runs that wait on the saving of this worker's tables.
 
+use std::time::Duration;
+
 use crate::Handle;
 use crate::ticket::Ticket;
 
@@ -9,6 +11,8 @@ pub(crate) struct Saves {
     waiting: Vec<(Ticket, Handle)>,
     /// How many saves of [early puts](crate::EarlyPuts) have yet to end.
     pub early: u32,
+    /// The longest that the run of any of those had worked before its put.
+    pub early_work: Duration,
     /// The puts that wait to hear how much may be unsaved.
     pub lack_allowance: Vec<Ticket>,
 }

@@ -202,6 +202,42 @@ fn a_wide_run_that_gets_nowhere_frees_its_other_slots_unless_it_has_much_to_lose
     }
 }
 
+/// A run that has `worked` for so many seconds waits for its escrow, with so many places `out` of slots.
+fn await_escrow(story: &mut Story, needs: Option<Needs>, worked: u32, out: u32) -> Run {
+    story.deliver_with(needs, 0);
+    let run = story.worker.start(story.now).expect("the slots are free");
+    assert!(!story.is_unseated_within(worked, &run));
+    let _leave = story.worker.waiting_runs().leave_slot_for(&run, WaitsFor::Escrow, out, story.now);
+    run
+}
+
+#[test]
+fn a_seated_run_that_waits_for_its_escrow_gives_way_to_another_job_unless_it_has_much_to_lose() {
+    for (serial, worked, out, gives_way) in
+        [(1, 0, 0, true), (0, 0, 0, false), (1, 0, 4, false), (1, 2, 0, false)]
+    {
+        let mut story = Story::new();
+        let run = await_escrow(&mut story, None, worked, out);
+        story.job = JobId::new(BankId::FIRST, serial);
+        story.deliver(false, 0);
+        assert_eq!(story.is_unseated_within(1, &run), gives_way, "{serial} {worked} {out}");
+    }
+}
+
+#[test]
+fn such_a_run_gives_way_with_no_rival_in_sight_if_it_is_wide_or_holds_up_a_restart() {
+    let mut wide = Needs::default();
+    wide.least.extra_slots = 1;
+    for (needs, restarts) in [(Some(wide), false), (None, true), (None, false)] {
+        let mut story = Story::with_slots(4);
+        let run = await_escrow(&mut story, needs, 0, 4);
+        if restarts {
+            story.worker.departure().drain_for_restart(story.now);
+        }
+        assert_eq!(story.is_unseated_within(1, &run), needs.is_some() || restarts);
+    }
+}
+
 #[test]
 fn a_run_that_waits_out_of_its_slot_is_unseated_for_a_suspect() {
     let mut story = Story::new();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use allback_protocol::TableId;
 use allback_protocol::task::Label;
 use allback_worker::{
-    Call, Effects, Emitted, FULL_LINE, Handle, IN_SLOT_PATIENCE, Outcome, Run, Worker,
+    Call, Effects, Emitted, FULL_LINE, Handle, IN_SLOT_PATIENCE, Outcome, Run, WaitsFor, Worker,
 };
 
 use super::early::{EarlySave, News, Stage};
@@ -153,7 +153,8 @@ impl Doubter<'_> {
                     }
                 }
             };
-            if !node.off_the_clock(slot, node.out_of_slot(slot, answer)).await {
+            let answer = node.out_of_slot_for(slot, WaitsFor::Escrow, answer);
+            if !node.off_the_clock(slot, answer).await {
                 return Err(Stop::Hindered);
             }
             node.state().worker.escrows().note_firm(escrow);
@@ -262,7 +263,7 @@ impl Doubter<'_> {
                     Some(News::Saved) => table.end_doubt(),
                     // The next run would find the reference again. A new identity has none of this one's.
                     Some(_) => {
-                        node.state().worker.departure().leave_after_saves();
+                        node.state().worker.departure().leave_after_saves(node.now());
                         node.state().wants_driver = true;
                         node.shared.checker().report.forsaken_tables += 1;
                         return false;
@@ -272,7 +273,7 @@ impl Doubter<'_> {
             }
             !table.is_doubtful()
         };
-        let is_saved = node.out_of_slot(self.slot, is_saved);
+        let is_saved = node.out_of_slot_for(self.slot, WaitsFor::Table(table.table()), is_saved);
         if node.off_the_clock(self.slot, is_saved).await { Ok(()) } else { Err(Stop::Hindered) }
     }
 

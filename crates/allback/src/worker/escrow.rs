@@ -150,7 +150,7 @@ impl Context {
         };
         let ask = |worker: &mut Worker, now| worker.escrows().await_firm(escrow, now);
         if let Some(answer) = self.identity.begin_asking_if(ask) {
-            match self.off_the_clock(|cx| cx.await_home(answer)) {
+            match self.off_the_clock(|cx| cx.await_slow_answer(WaitsFor::Escrow, answer)) {
                 Ok(Outcome::Ok) => {}
                 Err(Error::Fenced) => return self.watch(Err(Error::Fenced)),
                 // The bank refuses a void one, whose runs are about to be abandoned.
@@ -282,7 +282,7 @@ pub(super) fn resolve(
     }
     // The next run would find the reference again. A new identity has none of this one's.
     tracing::warn!("a task has kept table {}, which is lost", table.table());
-    node.with(|state, _| state.worker.departure().leave_after_saves());
+    node.with(|state, now| state.worker.departure().leave_after_saves(now));
     node.stir();
     Err(Error::Cancelled)
 }

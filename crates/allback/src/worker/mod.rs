@@ -253,6 +253,7 @@ impl Worker {
                 () = async {
                     lookout.watch(&identity, &handlers, &options).await;
                     is_restarting = true;
+                    identity.with(|state, now| state.worker.departure().drain_for_restart(now));
                     drain(&identity, options.drain_timeout).await;
                 }, if !notice.is_given() => Ok(()),
                 () = async {

@@ -115,6 +115,25 @@ async fn a_small_put_does_not_wait_for_the_end_of_a_large_one() {
 }
 
 #[tokio::test]
+async fn a_save_that_runs_are_held_for_goes_before_others_as_small_and_the_link_is_called_slow() {
+    const LEN: usize = 3 * MB;
+    let (cluster, link) = (Cluster::new(), Link::new(true));
+    let nodes = cluster.workers(2).await;
+    let (_far, store) = (link.worker(&cluster, 2).await, &nodes[0].store);
+    assert!(!store.is_link_slow());
+    let others = futures_util::future::join_all((0..24).map(|_| cluster.put(&nodes[0], LEN)));
+    let held = async {
+        link.is_busy().await;
+        store.save_first(cluster.open(), vec![7; LEN].into()).await.unwrap();
+        link.carried()
+    };
+    let (_, carried) = tokio::join!(others, held);
+    // As one among equals it would be the last.
+    assert!(carried < 18 * LEN, "{carried} bytes went first");
+    assert!(store.is_link_slow(), "the next burst may be about to begin");
+}
+
+#[tokio::test]
 async fn spares_that_are_no_quicker_do_not_keep_their_shares_of_the_link() {
     let (cluster, link) = (Cluster::new(), Link::new(true));
     let nodes = cluster.workers(2).await;

@@ -158,9 +158,9 @@ impl Worker {
             self.session.send(&ToBank::Watch(accounts), now);
         }
         self.puts().tend_tables(now);
-        if self.lifecycle.is_draining() {
-            let is_saving =
-                self.saves.early > 0 || self.tasks.tables.unsaved_tables.has_promises(now);
+        if self.lifecycle.is_about_to_leave() {
+            let is_saving = self.early_puts().keep_draining(now)
+                || self.tasks.tables.unsaved_tables.has_promises(now);
             let has_orphans = self.awaits_orphans && self.tasks.has_orphans();
             // With notice it stays for its disk anyway, which must be open to its runs.
             let is_hurried = self.lifecycle.is_hurried() && self.hand_over.is_none();
@@ -178,7 +178,7 @@ impl Worker {
     pub fn poll_timeout(&self) -> Time {
         let stall_at = self.has_brisk_thread().then(|| self.timing.stall_at());
         let sweep_at =
-            (self.needs_sweeps() || self.lifecycle.is_draining()).then_some(self.sweep_at);
+            (self.needs_sweeps() || self.lifecycle.is_about_to_leave()).then_some(self.sweep_at);
         let has_news = self.tasks.tables.unsaved_tables.has_save_steps() || !self.events.is_empty();
         let tables_at = if has_news { Time::ZERO } else { self.tasks.holds().poll_timeout() };
         let first = self.session.poll_timeout().min(self.tasks.stopwatch.poll_timeout());

@@ -4,6 +4,8 @@
 //! [escrow](super::escrows) that its run opens. Until the save is known to have ended, its handles are
 //! [doubtful](crate::Handle::is_doubtful).
 
+use std::time::Duration;
+
 use allback_protocol::TableId;
 use allback_protocol::link::Time;
 use allback_protocol::tables::Likeness;
@@ -15,6 +17,8 @@ use crate::Run;
 pub const LEAST_EARLY_BYTES: u64 = 64 << 10;
 /// Each save has a connection to every disk that gets a copy.
 const MAX_EARLY_SAVES: u32 = 32;
+/// Slots that no other task can be offered stand idle for at least this long before what waits for an early save is given up.
+pub(super) const IDLE_PATIENCE: Duration = Duration::from_millis(500);
 
 /// A worker's early puts, until their saves have ended.
 pub struct EarlyPuts<'a> {
@@ -39,6 +43,7 @@ impl EarlyPuts<'_> {
         if !worker.escrows().may_open(run, results)
             || worker.hindered_runs(run) > 0
             || !worker.lifecycle.is_working()
+            || worker.lifecycle.is_hurried()
             || worker.saves.early == MAX_EARLY_SAVES
             || now < worker.short_of_room_until
             || !worker.escrows().have_room(run)
@@ -50,10 +55,19 @@ impl EarlyPuts<'_> {
         let Some(reserved_id) = reserved_id else { return Put::NeedsReservedId };
         let handle = worker.tasks.tables.keep(reserved_id);
         handle.doubt();
+        let others = if worker.saves.early > 0 { worker.saves.early_work } else { Duration::ZERO };
+        worker.saves.early_work = others.max(worker.time_worked(run, now));
         worker.saves.early += 1;
         // The allocator may keep what a save frees. So a task is judged only by a later run, whose puts wait.
         worker.tasks.memory.note_used_process();
         Put::Made(handle)
+    }
+
+    /// Whether a drain must go on for their saves.
+    pub(super) fn keep_draining(&self, now: Time) -> bool {
+        let Worker { saves, lifecycle, .. } = &*self.worker;
+        let patience = saves.early_work.max(IDLE_PATIENCE);
+        saves.early > 0 && lifecycle.restarting_for(now).is_none_or(|it| it < patience)
     }
 
     /// The save of `table` has ended. It has a `likeness` if its copies are on record.

@@ -51,7 +51,7 @@ use self::reserve::KeptSlots;
 pub use self::stubs::Stubs;
 pub use self::tables::{Put, Puts};
 pub use self::time_limits::TimeLimits;
-pub use self::waiting::{WaitingRuns, WaitsFor};
+pub use self::waiting::{MAX_FAVOURED, WaitingRuns, WaitsFor};
 use crate::Handle;
 use crate::backoff::Backoff;
 use crate::borrower::Borrower;

@@ -27,6 +27,12 @@ impl Departure<'_> {
         self.worker.lifecycle.advance(Stage::Draining);
     }
 
+    /// The same for a process that will be back at once. Its slots stand idle meanwhile, so it waits for early saves
+    /// only as long as it would take to run their tasks again.
+    pub fn drain_for_restart(&mut self, now: Time) {
+        self.worker.lifecycle.restart(now);
+    }
+
     /// Has a drain wait for orphans too. They cannot count, but nobody has asked for them to be cut short.
     pub fn await_orphans(&mut self) {
         self.worker.awaits_orphans = true;
@@ -39,8 +45,10 @@ impl Departure<'_> {
 
     /// The same, but only once its saves have ended. Use it to be rid of a reference to a lost table: other workers
     /// may have kept this one's unsaved tables, and to lose those would have them leave in turn.
-    pub fn leave_after_saves(&mut self) {
-        self.worker.lifecycle.hurry();
+    ///
+    /// If the saves take long it goes back to work meanwhile, with puts that wait.
+    pub fn leave_after_saves(&mut self, now: Time) {
+        self.worker.lifecycle.hurry(now);
     }
 
     /// Whether its bank is being removed, so that the next identity must be at another.

@@ -4,6 +4,10 @@
 //! may be down for any time, or need a task that has no slot. So a seated run that gets nowhere is handed back. While a
 //! task needs the worker to itself, every run that waits counts as seated. A wide run always does, since it leaves only one of its slots.
 //!
+//! An early put slows nothing down, so its descendants can fill every slot only to wait for its save, or for their escrow. Such
+//! a run **gives way**: if it is seated, it is handed back as soon as another job wants a slot, though the save is getting on.
+//! So is one that holds up its worker's restart.
+//!
 //! What seems to be down may only be very slow. So in each job, one run at a time whose task was handed back before is **favoured**: it
 //! leaves its slot in all its waits, however many are out. That way some task of a job gets to its end, whatever other jobs wait for.
 
@@ -11,12 +15,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use allback_protocol::link::Time;
+use allback_protocol::standing::Blame;
 use allback_protocol::window::Pause;
-use allback_protocol::{TableId, TaskId};
+use allback_protocol::{JobId, TableId, TaskId};
 
-use super::{Event, Outcome, Worker};
+use super::early_puts::IDLE_PATIENCE;
+use super::{Event, KeptSlots, Outcome, Stage, Worker};
 
-use crate::tasks::{State, Tasks};
+use crate::tasks::{State, Step, Tasks};
 use crate::ticket::Ticket;
 use crate::{IN_SLOT_PATIENCE, Leave, Run};
 
@@ -27,7 +33,7 @@ const WIDE_PATIENCE: Duration = Duration::from_secs(10);
 /// A run that may not go on without a slot is handed back after this long, unless it has worked for longer.
 const SLOT_PATIENCE: Duration = Duration::from_secs(30);
 /// Each favoured run keeps a thread or a prover, so only so many jobs have one.
-const MAX_FAVOURED: usize = 4;
+pub const MAX_FAVOURED: usize = 4;
 /// For how long a favoured run may get nowhere in one wait, if another job needs its place.
 const FAVOURED_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -38,9 +44,27 @@ pub enum WaitsFor {
     Home,
     /// A read or a save, which may take any time while its bytes move.
     Table(TableId),
+    /// That its escrow is firm, which may need other banks and any number of saves.
+    Escrow,
     /// Its own bank, to take a flush or what it sends ahead. That may have to go on to one that is down,
     /// or name a table that no disk takes.
     Bank,
+}
+
+impl WaitsFor {
+    fn is_early_save(self, tasks: &Tasks) -> bool {
+        match self {
+            WaitsFor::Escrow => true,
+            WaitsFor::Table(table) => tasks.tables.get(table).is_some_and(|it| it.is_doubtful()),
+            WaitsFor::Home | WaitsFor::Bank => false,
+        }
+    }
+}
+
+/// Whether a task of another job than this waits for slots.
+fn has_rival(tasks: &Tasks, job: JobId) -> bool {
+    let of_large = tasks.room().line().map(|(at, _)| tasks[at].call.label.job);
+    tasks.queue().jobs().chain(of_large).any(|it| it != job)
 }
 
 /// The runs that wait.
@@ -80,6 +104,9 @@ struct Wait {
     since: Time,
     /// Since when it has been seated or favoured, and got nowhere.
     stuck_since: Time,
+    /// When the wait began, and for how long its run had worked by then.
+    began: Time,
+    worked: Duration,
 }
 
 impl Waits {
@@ -168,7 +195,8 @@ impl WaitingRuns<'_> {
     pub fn leave_slot_for(&mut self, run: &Run, what: WaitsFor, limit: u32, now: Time) -> Leave {
         let is_favoured = self.worker.slots.out() >= limit && self.favour(run, now);
         let leave = self.leave_slot(if is_favoured { u32::MAX } else { limit }, now);
-        let wait = Wait { what, is_seated: leave.keeps_slot(), since: now, stuck_since: now };
+        let (is_seated, worked) = (leave.keeps_slot(), self.worker.time_worked(run, now));
+        let wait = Wait { what, is_seated, since: now, stuck_since: now, began: now, worked };
         self.worker.waits.by_run.insert(run.0, wait);
         self.worker.tasks.meter.set_seated(run.0, leave.keeps_slot(), now);
         leave
@@ -218,10 +246,14 @@ impl WaitingRuns<'_> {
         }
         // Without a lease no other task could start. And a run may only wait for this worker's own bank.
         let (has_lease, mut overdue) = (self.worker.has_lease(now), Vec::new());
+        if has_lease && self.worker.lifecycle.stage() < Stage::Leaving {
+            self.give_way(now);
+        }
         let room = self.worker.tasks.room();
-        for (&at, Wait { what, is_seated, since, stuck_since }) in &mut self.worker.waits.by_run {
+        for (&at, Wait { what, is_seated, since, stuck_since, .. }) in &mut self.worker.waits.by_run
+        {
             let is_stuck = || match *what {
-                WaitsFor::Home => true,
+                WaitsFor::Home | WaitsFor::Escrow => true,
                 WaitsFor::Table(table) => is_obstructed(table),
                 WaitsFor::Bank => {
                     self.worker.tasks.is_held_up(at)
@@ -276,6 +308,7 @@ impl WaitingRuns<'_> {
             self.worker.events.extend(self.worker.waits.resume_senders(&self.worker.tasks));
             let what = match what {
                 WaitsFor::Home => "a table's home".into(),
+                WaitsFor::Escrow => "the tables of its escrow to be saved".into(),
                 WaitsFor::Table(table) => format!("the home of table {table}, a copy or a disk"),
                 WaitsFor::Bank => {
                     "a bank to take its children or results, or for their tables".into()
@@ -284,6 +317,34 @@ impl WaitingRuns<'_> {
             let reason = format!("it waited in its slot for {what}");
             self.worker.backoff.rest(&mut self.worker.tasks, task, reason, now);
             self.worker.loans().settle_loans(now);
+        }
+    }
+
+    /// Hands back the runs that keep slots from other jobs only to wait for early saves. Their bank has them pause.
+    fn give_way(&mut self, now: Time) {
+        let (tasks, room) = (&self.worker.tasks, self.worker.tasks.room());
+        let is_slot_owed = KeptSlots::of(self.worker).promised > 0;
+        let is_restarting = self.worker.lifecycle.restarting_for(now).is_some();
+        let must_give_way = |&(&at, wait): &(&usize, &Wait)| {
+            let is_wide = room.needs(at).least.extra_slots > 0;
+            let is_wanted = (wait.is_seated || is_wide || room.is_wanted_whole())
+                && (is_slot_owed || has_rival(tasks, tasks[at].call.label.job));
+            // A bank sends no large task beside a wide run, and none at all to a worker that drains.
+            let may_be_wanted = is_wide || is_restarting;
+            // No more work is thrown away than the slots have stood idle for.
+            let waited = now.saturating_sub(wait.began);
+            (is_wanted || may_be_wanted && waited >= IDLE_PATIENCE)
+                && waited >= wait.worked
+                && wait.what.is_early_save(tasks)
+        };
+        let runs = self.worker.waits.by_run.iter().filter(must_give_way).map(|(&at, _)| Run(at));
+        for run in Vec::from_iter(runs) {
+            if !self.worker.is_abandoned(&run) && self.worker.tasks.can_part(run.0) {
+                let task = self.worker.tasks.stopping().part_from_run(run.0);
+                let reason = "it waited in its slot for a large table to be saved".into();
+                self.worker.tasks.holding().take_step(task, Step::Fail(Blame::Nobody, reason), now);
+                self.worker.loans().settle_loans(now);
+            }
         }
     }
 
