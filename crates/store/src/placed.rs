@@ -2,6 +2,9 @@
 //!
 //! The first copy may be minutes older than the last, and its disk long gone. So a put never judges its own copies. It
 //! makes further ones until home, which knows the live disks, has called the table saved.
+//!
+//! Home asks the disks itself, but cannot reach those of a bank that is away. So the putter asks those that home has not
+//! counted, and no others: on a slow link its question may fail, and a sound copy would be made again.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +12,7 @@ use std::time::Duration;
 use allback_net::Connection;
 use allback_protocol::TableId;
 use allback_protocol::codec::encode;
-use allback_protocol::tables::{Answer, Copies, Digest, Disk, ToCatalog};
+use allback_protocol::tables::{Answer, Copies, Digest, Disk, DiskId, ToCatalog};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
@@ -31,7 +34,9 @@ pub(crate) struct Placed {
     order: Order,
     disks: Vec<Disk>,
     /// Each of those has had its copy since then.
-    seen: Instant,
+    began: Instant,
+    /// Those that home has not counted without this node's word.
+    doubted: Vec<DiskId>,
 }
 
 impl Placed {
@@ -53,8 +58,8 @@ impl Placed {
         rank: Rank,
     ) -> Result<Placed, Unplaced> {
         let order = Order::new(node, table, bytes, putter, rank).await?;
-        let seen = Instant::now();
-        Ok(Placed { disks: Put::new(&order, Vec::new()).run().await?, order, seen })
+        let (began, doubted) = (Instant::now(), Vec::new());
+        Ok(Placed { disks: Put::new(&order, Vec::new()).run().await?, order, began, doubted })
     }
 
     pub fn digest(&self) -> Digest {
@@ -81,37 +86,56 @@ impl Placed {
         let mut patience = Patience::new();
         loop {
             self.drop_lost_copies().await;
+            let is_fresh = self.began.elapsed() < FRESH_FOR;
+            let (seen, mut unseen): (_, Vec<_>) = self
+                .disks
+                .iter()
+                .map(|it| it.id)
+                .partition(|it| is_fresh || self.doubted.contains(it));
             // Home may be down for long, and must not then be told of the copies as they once were.
-            if let Ok(answer) = timeout(FRESH_FOR, self.ask_home()).await {
-                return answer;
-            }
-            if patience.wears_thin() {
-                let table = self.order.table;
-                tracing::warn!("waiting for bank {}, the home of table {table}", table.home());
+            match timeout(FRESH_FOR, self.ask_home(seen, unseen.clone())).await {
+                Ok(Ok(Some(counted))) => {
+                    unseen.retain(|&disk| counted.iter().all(|it| it.id != disk));
+                    if unseen.is_empty() {
+                        return Ok(Some(counted));
+                    }
+                    self.doubted.extend(unseen);
+                }
+                Ok(answer) => return answer,
+                Err(_) if patience.wears_thin() => {
+                    let table = self.order.table;
+                    tracing::warn!("waiting for bank {}, the home of table {table}", table.home());
+                }
+                Err(_) => {}
             }
         }
     }
 
     async fn drop_lost_copies(&mut self) {
-        // Home asks the disks too, but cannot reach those of a silent bank, and does not if the table has been saved before.
-        if self.seen.elapsed() >= FRESH_FOR {
-            self.seen = Instant::now();
-            let answers = join_all(self.disks.iter().map(|disk| self.has_copy(disk))).await;
-            let mut answers = answers.into_iter();
-            self.disks.retain(|_| answers.next() == Some(true));
-        }
+        let stays =
+            async |disk: &Disk| !self.doubted.contains(&disk.id) || self.has_copy(disk).await;
+        let mut answers = join_all(self.disks.iter().map(stays)).await.into_iter();
+        self.disks.retain(|_| answers.next() == Some(true));
     }
 
-    async fn ask_home(&self) -> Result<Option<Vec<Disk>>, StoreError> {
+    async fn ask_home(
+        &self,
+        seen: Vec<DiskId>,
+        unseen: Vec<DiskId>,
+    ) -> Result<Option<Vec<Disk>>, StoreError> {
         let Order { ref node, table, digest, .. } = self.order;
-        let copies = Copies { table, digest, disks: self.disks.iter().map(|it| it.id).collect() };
+        let copies = Copies { table, digest, disks: seen };
+        let report = match unseen.is_empty() {
+            true => ToCatalog::Saved(copies),
+            false => ToCatalog::SavedEarlier(copies, unseen),
+        };
         let outcome = |answer| match answer {
             Answer::Recorded => Some(Ok(None)),
             Answer::Short(counted) => Some(Ok(Some(counted))),
             Answer::OtherBytes(of) if of == digest => Some(Err(other_bytes(table))),
             _ => None,
         };
-        node.homes.ask(table, ToCatalog::Saved(copies), outcome).await?
+        node.homes.ask(table, report, outcome).await?
     }
 
     async fn has_copy(&self, disk: &Disk) -> bool {

@@ -94,7 +94,7 @@ impl Leader {
         now: Time,
     ) {
         // A disk that it names may have gone since. The putter repeats its report, and so home its inquiry.
-        if matches!(message, ToCatalog::Saved(_) | ToCatalog::Has(..))
+        if matches!(message, ToCatalog::Saved(_) | ToCatalog::SavedEarlier(..) | ToCatalog::Has(..))
             && now < state.catches_up_until
         {
             return;

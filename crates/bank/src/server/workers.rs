@@ -129,7 +129,10 @@ impl Leader {
             ToBank::Usage(usage) => attendance.usage = usage,
             // A client holds a table that is not saved yet only if it is that table's putter.
             ToBank::ForCatalog {
-                message: ToCatalog::Place { table, .. } | ToCatalog::Saved(Copies { table, .. }),
+                message:
+                    ToCatalog::Place { table, .. }
+                    | ToCatalog::Saved(Copies { table, .. })
+                    | ToCatalog::SavedEarlier(Copies { table, .. }, _),
                 ..
             } if !state.links.role(link).is_trusted() && !identity.handles.contains_key(&table) => {
             }

@@ -56,8 +56,8 @@ pub struct Placer {
     holders: BTreeMap<TableId, BTreeMap<WorkerId, Time>>,
     trees: BTreeMap<TableId, Tree>,
     traffic: Traffic,
-    /// Who waits to hear that each table's copies are recorded.
-    savers: BTreeMap<TableId, WorkerId>,
+    /// Who waits to hear that each table's copies are recorded, and the disks that it has named.
+    savers: BTreeMap<TableId, (WorkerId, Vec<DiskId>)>,
     inquiries: Inquiries,
     /// What the putter of each table that is not recorded yet has last said that it is saving.
     announced: BTreeMap<TableId, Digest>,
@@ -179,6 +179,10 @@ impl Placer {
         now: Time,
     ) {
         match message {
+            ToCatalog::SavedEarlier(copies, unseen) => {
+                let copies = self.with_those_in_reach(copies, unseen, catalog);
+                self.handle_message(from, ToCatalog::Saved(copies), catalog, now);
+            }
             ToCatalog::Place { table, .. }
             | ToCatalog::Saved(Copies { table, .. })
             | ToCatalog::Locate(table)
@@ -203,7 +207,7 @@ impl Placer {
                 if record.digest.is_none() {
                     self.announced.insert(table, digest);
                     self.unplaced.remove(&table);
-                } else if self.is_saved(record) {
+                } else if self.is_saved(record, &Vec::from_iter(covered.iter().map(|it| it.id))) {
                     let (disks, need) = (Vec::new(), Redundancy::full(0));
                     return self.answer(from, table, Answer::Placement { disks, need });
                 } else if !self.placement.is_informed {

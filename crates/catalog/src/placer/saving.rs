@@ -9,9 +9,28 @@ use crate::saved::{Lack, Saved};
 use crate::{Catalog, Change, Record};
 
 impl Placer {
-    /// Whether a put of this table has nothing left to do.
-    pub(super) fn is_saved(&self, record: &Record) -> bool {
-        record.digest.is_some() && self.test(&record.disks).is_ok()
+    /// Whether a put of this table has nothing left to do, whose putter has `named` these disks.
+    pub(super) fn is_saved(&self, record: &Record, named: &[DiskId]) -> bool {
+        record.digest.is_some() && self.test(&self.credible(record, named)).is_ok()
+    }
+
+    /// Adds those of the `unseen` disks to a report that home will ask itself.
+    pub(super) fn with_those_in_reach(
+        &self,
+        mut report: Copies,
+        unseen: Vec<DiskId>,
+        catalog: &Catalog,
+    ) -> Copies {
+        if catalog.get(report.table).is_some_and(|it| it.digest.is_none()) {
+            report.disks.extend(unseen.into_iter().filter(|&it| !self.disk_list.is_away(it)));
+        }
+        report
+    }
+
+    /// The disks on `record`, but for those at banks that are away. Only a putter can know that such a one is live.
+    fn credible(&self, record: &Record, named: &[DiskId]) -> Vec<DiskId> {
+        let is_credible = |it: &DiskId| !self.disk_list.is_away(*it) || named.contains(it);
+        record.disks.iter().copied().filter(is_credible).collect()
     }
 
     /// Takes word from a put or a repair. The sender asks again until it has an answer.
@@ -30,18 +49,18 @@ impl Placer {
         let is_news = record.digest.is_some() && !record.covers(&copies);
         // Once a table is saved, only those who have disks are believed about more.
         if is_news && self.disk_list.by_worker(from).is_some() {
-            return self.propose_for(from, table, Change::Copied(copies));
+            return self.propose_for(from, &copies, Change::Copied(copies.clone()));
         }
-        if self.is_saved(record) {
+        if self.is_saved(record, &copies.disks) {
             return self.answer(from, table, Answer::Recorded);
         }
-        let mut disks = [&record.disks[..], &copies.disks].concat();
+        let mut disks = [&self.credible(record, &copies.disks)[..], &copies.disks].concat();
         disks.retain(|&disk| {
             self.disk_list.by_disk(disk).is_none_or(|it| !self.inquiries.has_denied(it.0, &copies))
         });
         match self.test(&disks) {
             Ok(saved) if record.digest.is_none() => self.inquire(from, &copies, saved, now),
-            Ok(saved) => self.check_hearsay(from, table, record, &saved),
+            Ok(saved) => self.check_hearsay(from, &copies, record, &saved),
             Err(Lack::Word) => {}
             Err(Lack::Copies(live)) => {
                 let live = live.into_iter().cloned().collect();
@@ -59,7 +78,7 @@ impl Placer {
         let keepers = in_reach.filter_map(|&disk| Some(list.by_disk(disk)?.0));
         let (number, unanswered) = self.inquiries.unanswered(putter, report, keepers, now);
         if unanswered.is_empty() {
-            self.propose_for(putter, table, Change::Saved(table, report.digest, saved));
+            self.propose_for(putter, report, Change::Saved(table, report.digest, saved));
         }
         let ask = |worker| Action::Send(worker, FromCatalog::Inquire(table, number));
         self.actions.extend(unanswered.into_iter().map(ask));
@@ -98,7 +117,9 @@ impl Placer {
                 }
                 self.expected.entry(worker).or_default().push((table, Some(digest)));
             }
-            if let Some(saver) = self.savers.remove(&table).filter(|_| self.is_saved(record)) {
+            if let Some((saver, named)) = self.savers.remove(&table)
+                && self.is_saved(record, &named)
+            {
                 self.answer(saver, table, Answer::Recorded);
             }
         }
@@ -106,8 +127,9 @@ impl Placer {
     }
 
     /// Has the workers whose copies `saved` counts on read those that are not on record.
-    fn check_hearsay(&mut self, saver: WorkerId, table: TableId, record: &Record, saved: &Saved) {
-        self.savers.insert(table, saver);
+    fn check_hearsay(&mut self, saver: WorkerId, report: &Copies, record: &Record, saved: &Saved) {
+        let table = report.table;
+        self.savers.insert(table, (saver, report.disks.clone()));
         let unrecorded = saved.disks().iter().filter(|disk| !record.disks.contains(disk));
         let owners = unrecorded.filter_map(|&disk| self.disk_list.by_disk(disk));
         for &(worker, _) in owners.take(self.placement.copies) {
@@ -115,8 +137,8 @@ impl Placer {
         }
     }
 
-    fn propose_for(&mut self, saver: WorkerId, table: TableId, change: Change) {
-        self.savers.insert(table, saver);
+    fn propose_for(&mut self, saver: WorkerId, report: &Copies, change: Change) {
+        self.savers.insert(report.table, (saver, report.disks.clone()));
         self.actions.push_back(Action::Propose(change));
     }
 

@@ -163,6 +163,28 @@ fn a_drain_need_not_wait_for_a_dead_disk_that_is_elsewhere() {
 }
 
 #[test]
+fn a_disk_at_a_bank_that_is_away_ends_a_put_only_on_the_putter_s_word() {
+    for is_on_record in [false, true] {
+        let mut bank = Bank::with_spots(&[]);
+        bank.disk_list([1000], |_| 0);
+        bank.catalog.open(table(0));
+        if is_on_record {
+            bank.save(table(0), DIGEST.len, [1000, 4, 8]);
+        }
+        bank.placer.handle_away([BankId(1)]);
+        let copies = Copies { table: table(0), digest: DIGEST, disks: Vec::new() };
+        let report = ToCatalog::SavedEarlier(copies, [1000, 4, 8].map(DiskId).into());
+        let told = answers(bank.tell(CLIENT, report)).into_iter().map(|it| it.1);
+        assert_eq!(counted(&Vec::from_iter(told)), [4, 8]);
+        let (covered, avoid) = Default::default();
+        let place = ToCatalog::Place { table: table(0), digest: DIGEST, covered, avoid };
+        let told = answers(bank.tell(CLIENT, place));
+        assert!(matches!(told[..], [(_, Answer::Placement { need, .. })] if need.copies == 3));
+        assert_eq!(bank.report(&[1000, 4, 8]), [Answer::Recorded]);
+    }
+}
+
+#[test]
 fn three_live_copies_in_one_domain_end_no_put() {
     let mut bank = Bank::with_spots(&[]);
     bank.catalog.open(table(0));

@@ -42,9 +42,9 @@ pub struct Home {
     pub skipped: Time,
     /// The disks of which a source has said that it hears nothing.
     pub unheard: BTreeSet<DiskId>,
-    /// Whether reports of copies are lost, and how many disks the last such one named.
+    /// Whether reports of copies are lost, and for how many disks the last such one vouched.
     pub ignores_saves: bool,
-    pub last_ignored: usize,
+    pub last_ignored: Option<usize>,
     pub placer: Placer,
     stores: BTreeMap<WorkerId, Store>,
     disk_list: BTreeMap<WorkerId, Disk>,
@@ -74,7 +74,7 @@ impl Cluster {
             skipped: Time::ZERO,
             unheard: BTreeSet::new(),
             ignores_saves: false,
-            last_ignored: 0,
+            last_ignored: None,
             placer: Placer::new(BankId::FIRST, 3, 1, Time::ZERO),
             stores: BTreeMap::new(),
             disk_list: BTreeMap::new(),
@@ -236,8 +236,10 @@ impl Home {
             self.placer.handle_applied(&change, &self.catalog);
         }
         for (from, message) in std::mem::take(&mut *self.inbox.clone().lock()) {
-            if let (true, ToCatalog::Saved(copies)) = (self.ignores_saves, &message) {
-                self.last_ignored = copies.disks.len();
+            if self.ignores_saves
+                && let ToCatalog::Saved(seen) | ToCatalog::SavedEarlier(seen, _) = &message
+            {
+                self.last_ignored = Some(seen.disks.len());
             } else if self.rng.f32() >= self.loss && !self.cut_off.contains(&from) {
                 if let ToCatalog::Unheard(_, disk) = message {
                     self.unheard.insert(disk);

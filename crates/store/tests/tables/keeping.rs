@@ -46,7 +46,12 @@ async fn plant(cluster: &Cluster, role: credential::Role, table: &Table, at: &No
             let avoid = match asked.recv().await {
                 Some(ToCatalog::Place { avoid, .. }) => avoid,
                 // A put that has taken long reports its copy before it returns.
-                question => return matches!(question, Some(ToCatalog::Saved(_))),
+                question => {
+                    return matches!(
+                        question,
+                        Some(ToCatalog::Saved(_) | ToCatalog::SavedEarlier(..))
+                    );
+                }
             };
             // It asks to avoid the disk once that has refused.
             if avoid.iter().any(|(_, trouble)| !matches!(trouble, Trouble::Slow | Trouble::Hung)) {

@@ -245,13 +245,14 @@ async fn a_put_replaces_a_copy_that_is_lost_while_its_home_does_not_answer() {
     let table = Table::new(cluster.open(), 2 * MB);
     cluster.home.lock().ignores_saves = true;
     let pending = putter.store.start_save(table.id, table.bytes.clone().into());
-    within(30, "its report", || cluster.home.lock().last_ignored == 3).await;
+    within(30, "its report", || cluster.home.lock().last_ignored.is_some()).await;
 
     let options = cluster.kill_and_fence(nodes.remove(0));
     let tables = options.dir.as_ref().unwrap().join("tables");
     fs::remove_file(tables.join(table.id.to_string())).unwrap();
     let _back = cluster.start(options).await;
-    within(30, "a report without that copy", || cluster.home.lock().last_ignored < 3).await;
+    within(30, "a report that is not sure of it", || cluster.home.lock().last_ignored < Some(3))
+        .await;
     cluster.home.lock().ignores_saves = false;
     pending.await.unwrap();
     assert_eq!(cluster.sound_copies(&table), 3);
@@ -323,4 +324,27 @@ async fn a_put_starts_no_spare_for_each_copy_if_all_disks_keep_it_waiting() {
     tokio::time::sleep(Duration::from_secs(1)).await;
     // On a slow machine one may have given way by now, and its draft be still there.
     assert!(drafts() <= 5, "it is on {} disks", drafts());
+}
+
+#[tokio::test]
+async fn a_putter_that_cannot_reach_its_disks_any_more_leaves_its_copies_to_home() {
+    let cluster = Cluster::new();
+    let (nodes, putter) = (cluster.workers(3).await, cluster.client().await);
+    let table = Table::new(cluster.open(), 1000);
+    let disk = nodes[0].store.disk().unwrap();
+    let door = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = door.local_addr().unwrap().to_string();
+    cluster.list(nodes[0].id, Some(allback_protocol::tables::Disk { address, ..disk.clone() }));
+    let link = tokio::spawn(async move {
+        let mut near = door.accept().await.unwrap().0;
+        let mut far = tokio::net::TcpStream::connect(disk.address).await.unwrap();
+        _ = tokio::io::copy_bidirectional(&mut near, &mut far).await;
+    });
+    cluster.home.lock().ignores_saves = true;
+    let pending = putter.store.start_save(table.id, table.bytes.clone().into());
+    within(30, "its report", || cluster.home.lock().last_ignored.is_some()).await;
+    link.abort();
+    within(30, "an older one", || cluster.home.lock().last_ignored < Some(3)).await;
+    cluster.home.lock().ignores_saves = false;
+    tokio::time::timeout(Duration::from_secs(30), pending).await.unwrap().unwrap();
 }
