@@ -26,6 +26,6 @@ A worker that home itself chose under 0.9 s ago, and that still has the disk, is
 **Cost.** A put of over 0.9 s takes one more round trip, from home to its disks, and six small messages. If one of those is at a bank that has just gone down, it waits until that counts as away, about 3 s. Two messages are new.
 
 **What cannot be had.** A copy can always go just after the last word of it has been sent, and any message can be slow, even home's answer to the putter. That is a second fault before the repair of the first, as it would be a moment after the put.
-The disks of a bank that is away are out of home's reach. For those it still goes by the putter, who asks them every 2 s.
+The disks of a bank that is away are out of home's reach. For those it still goes by the putter, who [asks them](slow-put-threw-its-copies-away.md) every 2 s.
 
 **Tests.** `a_late_report_saves_no_table_whose_copy_has_gone_from_a_live_disk` and the three after it in the catalog, and the store's `a_copy_that_a_disk_has_just_vouched_for_is_not_deleted_as_surplus`.
