@@ -66,10 +66,3 @@ def worker(client: allback.Client, name: str, *flags: str, slots: int = 1) -> Pr
     need(lambda: name in hosts(client))
     time.sleep(1)
     return process
-
-
-def runs(label: str, since: float = 0) -> list[tuple[str, str]]:
-    """The machine and the key of each run with this label that has begun since then."""
-    file = TOP / f"runs-{label}"
-    lines = [it.split() for it in file.read_text().splitlines()] if file.exists() else []
-    return [(machine, key) for at, machine, key in lines if float(at) >= since]

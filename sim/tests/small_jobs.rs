@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use allback_protocol::pool::DEFAULT;
 use allback_protocol::settings::JobOptions;
 use allback_protocol::task::Place;
-use allback_sim::{Fault, Mission, Shape, Step, TaskNo, World, ms};
+use allback_sim::{Fault, Mission, POOL, Shape, Step, TaskNo, World, ms};
 
 const LONG: Duration = ms(5000);
 
@@ -158,5 +159,46 @@ fn the_newest_job_has_a_turn_though_each_worker_lasts_for_one_task() {
         world.inject(Fault::Drain(world.worker(0)));
     }
     assert!(world.is_done(newest));
+    world.settle();
+}
+
+#[test]
+fn the_only_slot_is_not_kept_beside_a_worker_that_drains() {
+    let mut world = cluster(1, 2, 1);
+    let long = world.task([Step::Work(ms(25_000))]);
+    world.submit(Mission::new(long));
+    world.run(ms(500));
+    let leaves = Vec::from_iter((0..200).map(|_| world.task([Step::Work(ms(200))])));
+    let huge = world.task(leaves.iter().map(|&it| Step::spawn(it)));
+    world.submit(Mission::new(huge));
+    world.run(ms(4000));
+    world.inject(Fault::Drain(world.machines_of(long)[0]));
+    let runs = |world: &World| leaves.iter().flat_map(|&it| world.machines_of(it)).count();
+    let before = runs(&world);
+    for _ in 0..10 {
+        let small = world.task([]);
+        world.submit(Mission::new(small));
+        world.run(ms(500));
+    }
+    assert!(runs(&world) - before >= 20, "{} runs in 5 s", runs(&world) - before);
+    world.settle();
+}
+
+#[test]
+fn workers_of_one_slot_keep_one_together_though_their_pools_differ() {
+    let pools: Vec<&[_]> = vec![&[DEFAULT], &[DEFAULT, POOL]];
+    let mut world = World::new(Shape { pools, slots: 1, forces_bursts: false, ..Shape::default() });
+    let leaves = Vec::from_iter((0..20).map(|_| Step::spawn(world.task([Step::Work(LONG)]))));
+    let huge = world.task(leaves);
+    world.submit(Mission::new(huge));
+    for nth in 0..8 {
+        world.run(ms(2100));
+        let root = world.task([]);
+        let time = time_of(&mut world, root);
+        assert!(nth < 4 || time < ms(400), "{time:?}");
+    }
+    // The slot that is kept may be the only one for the pool.
+    let root = world.task([Step::Pooled]);
+    assert!(time_of(&mut world, root) < 2 * LONG);
     world.settle();
 }

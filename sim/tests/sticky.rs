@@ -196,3 +196,54 @@ fn one_jobs_backlog_on_a_worker_does_not_keep_another_job_from_it() {
     assert!(world.now() < began + ms(2000), "it took {:?}", world.now() - began);
     world.settle();
 }
+
+#[test]
+fn tasks_that_wait_follow_their_keys_to_another_bank_that_gets_a_worker() {
+    let shape = Shape { banks: vec![1, 1], first_workers: 1, ..Shape::default() };
+    let mut world = world_of(vec![Some(0), Some(1)], shape);
+    let (root, keys) = submit(&mut world, (8, 60), |_| [Step::Work(ms(100))]);
+    world.run(ms(1000));
+    world.inject(Fault::Start(world.worker(1)));
+    world.run(ms(3000));
+    let left = |tasks: Vec<_>| tasks.into_iter().filter(|&it| world.machines_of(it).is_empty());
+    let mut keys = Keys::from_iter(keys.into_iter().map(|tasks| left(tasks).collect()));
+    let (newer, more) = submit(&mut world, (8, 1), |_| []);
+    keys.iter_mut().zip(more).for_each(|(tasks, more)| tasks.extend(more));
+    world.run_until(|world| world.is_done(newer));
+    assert_eq!(keys_on_each(&homes(&mut world, (root, keys))).len(), 2);
+    world.settle();
+}
+
+#[test]
+fn no_key_moves_while_a_bank_changes_its_leader() {
+    for is_orderly in [true, false] {
+        let shape = Shape { banks: vec![3, 3], ..Shape::default() };
+        let mut world = world_of(vec![Some(0), Some(1)], shape);
+        let (mut keys, mut steps) = (vec![Vec::new(); 8], Vec::new());
+        for line in 0..8 {
+            let mut next = None;
+            for _ in 0..100 {
+                let key = keys.len() as u64 - 1 - line;
+                let leaf = world.task([Step::Sticky(key)]);
+                let own = [Step::Sticky(line), Step::Work(ms(20)), Step::spawn(leaf)];
+                let task = world.task(own.into_iter().chain(next));
+                next = Some(Step::spawn(task));
+                keys[key as usize].push(leaf);
+                keys[line as usize].push(task);
+            }
+            steps.extend(next);
+        }
+        let root = world.task(steps);
+        world.submit(Mission::new(root));
+        for bank in [0, 1] {
+            world.run(ms(1500));
+            let leader = world.leader(bank).unwrap();
+            let other = world.replicas(bank).find(|&it| it != leader).unwrap();
+            let fault =
+                if is_orderly { Fault::HandOver(leader, other) } else { Fault::Kill(leader) };
+            world.inject(fault);
+        }
+        assert_eq!(keys_on_each(&homes(&mut world, (root, keys))).len(), 2);
+        world.settle();
+    }
+}

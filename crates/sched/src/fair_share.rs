@@ -6,24 +6,27 @@ use allback_protocol::JobId;
 use allback_protocol::fleet::mix;
 use allback_protocol::settings::{OwnerKey, Stake, Weight};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 /// A choice looks at every rival. If tasks are short, it serves for one start for each so many rivals.
 const RIVALS_PER_START: usize = 32;
 /// A run that takes longer is worth a choice of its own, however many rivals there are.
 const SHORT_RUN: Duration = Duration::from_millis(10);
+/// A newcomer waits no longer than this for any one rival to have the time that it is owed.
+const LONGEST_DEBT: Duration = Duration::from_secs(5);
 
 /// Whoever is the most whole slots short of its part goes next, and among equals the one that has had least time for
 /// its weight. That rule picks an owner, and then one of that owner's jobs.
 ///
 /// Taking turns task by task would give a job as much more as its tasks are longer.
-#[derive(Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct FairShare {
     /// Those that are not the default.
     stakes: FxHashMap<JobId, Stake>,
     jobs: FxHashMap<JobId, Use>,
     owners: FxHashMap<OwnerKey, Owner>,
-    /// The least time that any owner among the rivals has had. Nobody is owed time from before it competed.
-    level: Duration,
+    /// Among the owners.
+    level: Level,
     /// How many turns have been given.
     given: u64,
     /// Orders those that are equal in all else. With 0 the oldest job goes first.
@@ -32,26 +35,65 @@ pub struct FairShare {
     lined_up: Vec<JobId>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Use {
     slots: u32,
+    /// How many of those it has got [out of turn](FairShare::start_out_of_turn).
+    out_of_turn: u32,
     /// Divided by the weight.
     time: Duration,
-    /// The turn since which it has waited. A job that comes and goes has had no time whenever it is back,
-    /// so without this a few of those could keep a newer job waiting for as long as they last.
+    /// The turn since which it has waited. Without this, a few jobs that come and go and take no measurable time
+    /// could keep a newer one waiting for as long as they last.
     since: u64,
 }
 
-#[derive(Default)]
+impl Use {
+    fn new(time: Duration, since: u64) -> Use {
+        Use { slots: 0, out_of_turn: 0, time, since }
+    }
+}
+
+/// Where some rivals stand. Nobody is owed time from before it competed.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Level {
+    /// The least time that any of them has had.
+    least: Duration,
+    /// What each would have had if they had all run at once, and what a newcomer begins with. Whoever leaves is
+    /// forgotten, so with the least, two that come and go would keep each other there, ahead of all that stay.
+    even: Duration,
+    /// What they weigh together.
+    thousandths: u32,
+}
+
+impl Level {
+    /// Has `even` lie close enough to the rivals that it `knows`.
+    fn bound(&mut self, knows: impl Iterator<Item = (Duration, Weight)>) {
+        let most = knows.map(|(time, it)| time.max(self.least) + weighed(LONGEST_DEBT, it));
+        self.even = most.fold(self.even, Duration::min).max(self.least);
+    }
+
+    fn settle(&mut self, least: Duration, field: &Field) {
+        (self.least, self.thousandths) = (least, field.thousandths.try_into().unwrap_or(u32::MAX));
+    }
+
+    /// One of this `weight` has had a slot for so long.
+    fn rise(&mut self, took: Duration, weight: Weight) {
+        self.even += took * 1000 / self.thousandths.max(weight.thousandths());
+    }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
 struct Owner {
     /// Its slots are counted anew for each choice, so that a job which is alone pays nothing for having an owner.
     used: Use,
     weight: Weight,
     /// Whether it had a job among the rivals at the last choice.
     is_rival: bool,
-    /// As [`FairShare::level`], among its jobs.
-    level: Duration,
+    /// Among its jobs.
+    level: Level,
     has_short_runs: bool,
+    /// Where the owners' level was when it last paid for a run out of turn.
+    paid_at: Duration,
 }
 
 /// What some rivals have together.
@@ -70,7 +112,8 @@ impl Field {
     /// The least goes first. If it went by slots alone, weights of 3 and 1 would get one each of two slots.
     fn rank(&self, used: Use, weight: Weight) -> (i64, Duration, u64) {
         let part = (self.slots + 1) * u64::from(weight.thousandths()) / self.thousandths;
-        (i64::from(used.slots) - part as i64, used.time, used.since)
+        let slots = if used.slots > used.out_of_turn { used.slots } else { 0 };
+        (i64::from(slots) - part as i64, used.time, used.since)
     }
 }
 
@@ -115,13 +158,17 @@ impl FairShare {
         rivals.retain(|(_, stake)| stake.owner == key);
         let owner = self.owners.get_mut(&key)?;
         let (mut field, mut least) = (Field::default(), Duration::MAX);
+        let known = |(job, stake): &(_, Stake)| Some((self.jobs.get(job)?.time, stake.weight));
+        owner.level.bound(rivals.iter().filter_map(known));
+        let newcomer = Use::new(owner.level.even, self.given);
         for &(job, stake) in &rivals {
-            let used = self.jobs.entry(job).or_insert(Use { since: self.given, ..Use::default() });
-            used.time = used.time.max(owner.level);
+            let used = self.jobs.entry(job).or_insert(newcomer);
+            used.time = used.time.max(owner.level.least);
             least = least.min(used.time);
             field.add(*used, stake.weight);
         }
-        (owner.level, owner.used.since) = (least, self.given + 1);
+        owner.level.settle(least, &field);
+        owner.used.since = self.given + 1;
         let ranked = rivals.into_iter().map(|(job, stake)| {
             let id = job.serial() << 16 | u64::from(job.home().0);
             (field.rank(self.jobs[&job], stake.weight), shuffled(id, self.shuffle), job)
@@ -137,9 +184,13 @@ impl FairShare {
     }
 
     fn choose_owner(&mut self, rivals: &[(JobId, Stake)]) -> Option<OwnerKey> {
-        self.owners.values_mut().for_each(|it| (it.used.slots, it.is_rival) = (0, false));
+        self.owners
+            .values_mut()
+            .for_each(|it| (it.used, it.is_rival) = (Use::new(it.used.time, it.used.since), false));
+        let known = rivals.iter().filter_map(|(_, stake)| self.owners.get(&stake.owner));
+        self.level.bound(known.map(|it| (it.used.time, it.weight)));
         for (_, stake) in rivals {
-            let used = Use { since: self.given, ..Use::default() };
+            let used = Use::new(self.level.even, self.given);
             let owner =
                 self.owners.entry(stake.owner).or_insert(Owner { used, ..Owner::default() });
             if !std::mem::replace(&mut owner.is_rival, true) || stake.weight > owner.weight {
@@ -148,11 +199,14 @@ impl FairShare {
         }
         for (job, used) in self.jobs.iter().filter(|(_, used)| used.slots > 0) {
             let key = self.stakes.get(job).map_or_else(OwnerKey::default, |stake| stake.owner);
-            self.owners.entry(key).and_modify(|owner| owner.used.slots += used.slots);
+            self.owners.entry(key).and_modify(|owner| {
+                owner.used.slots += used.slots;
+                owner.used.out_of_turn += used.out_of_turn;
+            });
         }
         let (mut field, mut least) = (Field::default(), Duration::MAX);
         for owner in self.owners.values_mut().filter(|it| it.is_rival) {
-            owner.used.time = owner.used.time.max(self.level);
+            owner.used.time = owner.used.time.max(self.level.least);
             least = least.min(owner.used.time);
             field.add(owner.used, owner.weight);
         }
@@ -160,7 +214,7 @@ impl FairShare {
             (field.rank(it.used, it.weight), shuffled(key.into(), self.shuffle), key)
         });
         let (.., key) = ranked.min()?;
-        self.level = least;
+        self.level.settle(least, &field);
         Some(key)
     }
 
@@ -171,24 +225,58 @@ impl FairShare {
 
     /// A task of `job` has got a slot.
     pub fn start(&mut self, job: JobId) {
-        let used = self.jobs.entry(job).or_default();
         self.given += 1;
-        (used.slots, used.since) = (used.slots + 1, self.given);
+        let (since, used) = (self.given, self.used(job));
+        (used.slots, used.since) = (used.slots + 1, since);
     }
 
-    /// It has left its slot. `took` counts only if another job had to wait for it.
-    pub fn stop(&mut self, job: JobId, took: Duration) {
+    /// The same for a task that others have let in: a large one, or one in a kept slot.
+    ///
+    /// Those may take more than their owner's share for good. So that its other tasks do not starve, they never count
+    /// against its first slot, or for more than half of its time.
+    pub fn start_out_of_turn(&mut self, job: JobId) {
+        self.start(job);
+        self.used(job).out_of_turn += 1;
+    }
+
+    /// A task of `job` has left its slot.
+    pub fn stop(&mut self, job: JobId) {
         let used = self.jobs.get_mut(&job).expect("a job with a slot is remembered");
-        used.slots -= 1;
-        if took.is_zero() {
-            return;
+        (used.slots, used.out_of_turn) = (used.slots - 1, used.out_of_turn.saturating_sub(1));
+    }
+
+    /// Says anew who has how many slots, for a caller that does not see runs stop.
+    pub fn set_slots(&mut self, taken: &[(JobId, u32)]) {
+        self.jobs.values_mut().for_each(|used| used.slots = 0);
+        taken.iter().for_each(|&(job, slots)| self.used(job).slots += slots);
+    }
+
+    /// `job` has had slots for so long in all, while another job waited.
+    pub fn charge(&mut self, job: JobId, took: Duration) {
+        let (stake, is_in_turn) = (self.stake(job), self.used(job).out_of_turn == 0);
+        let Some(owner) = self.owners.get_mut(&stake.owner) else {
+            self.level.rise(took, stake.weight);
+            return self.used(job).time += weighed(took, stake.weight);
+        };
+        owner.has_short_runs = took < SHORT_RUN;
+        let mut took = took;
+        if !is_in_turn {
+            let paid_at = std::mem::replace(&mut owner.paid_at, self.level.even);
+            let share = self.level.even.saturating_sub(paid_at) * owner.weight.thousandths() / 1000;
+            took = took.min(share / 2);
         }
-        let stake = self.stakes.get(&job).copied().unwrap_or_default();
-        used.time += took * 1000 / stake.weight.thousandths();
-        if let Some(owner) = self.owners.get_mut(&stake.owner) {
-            owner.used.time += took * 1000 / owner.weight.thousandths();
-            owner.has_short_runs = took < SHORT_RUN;
-        }
+        self.level.rise(took, owner.weight);
+        owner.used.time += weighed(took, owner.weight);
+        owner.level.rise(took, stake.weight);
+        self.used(job).time += weighed(took, stake.weight);
+    }
+
+    fn used(&mut self, job: JobId) -> &mut Use {
+        self.jobs.entry(job).or_insert_with(|| {
+            let key = self.stakes.get(&job).map_or_else(OwnerKey::default, |stake| stake.owner);
+            let time = self.owners.get(&key).map_or(Duration::ZERO, |owner| owner.level.even);
+            Use::new(time, self.given)
+        })
     }
 
     /// Forgets what the jobs and owners that have left the worker have had.
@@ -200,6 +288,10 @@ impl FairShare {
         present.sort_unstable();
         self.owners.retain(|key, _| present.binary_search(key).is_ok());
     }
+}
+
+fn weighed(time: Duration, weight: Weight) -> Duration {
+    time * 1000 / weight.thousandths()
 }
 
 fn shuffled(id: u64, by: u64) -> u64 {
@@ -218,7 +310,9 @@ fn parts(slots: usize, jobs: &[(&str, f64)]) -> Vec<u32> {
     let mut running = std::collections::VecDeque::new();
     for _ in 0..6000 {
         if running.len() == slots {
-            turns.stop(running.pop_front().unwrap(), Duration::from_millis(3));
+            let job = running.pop_front().unwrap();
+            turns.charge(job, Duration::from_millis(3));
+            turns.stop(job);
         }
         let job = turns.next_lined_up().or_else(|| turns.choose(ids.clone())).unwrap();
         turns.start(job);
@@ -256,7 +350,8 @@ fn one_slot_is_shared_by_time_and_a_newcomer_is_owed_nothing() {
             let job = turns.choose(rivals.iter().copied()).unwrap();
             let took = if job == long { 10 } else { 1 };
             turns.start(job);
-            turns.stop(job, Duration::from_millis(took));
+            turns.charge(job, Duration::from_millis(took));
+            turns.stop(job);
             ms[job.serial() as usize] += took;
         }
         ms
@@ -272,9 +367,24 @@ fn jobs_that_come_and_go_do_not_keep_a_newer_one_waiting() {
     let mut chosen = [a, b].into_iter().cycle().take(10).map(|visitor| {
         let job = turns.choose([visitor, newer].into_iter()).unwrap();
         turns.start(job);
-        turns.stop(job, Duration::from_millis(100));
+        turns.charge(job, Duration::from_millis(100));
+        turns.stop(job);
         turns.retain([newer].into_iter());
         job
     });
     assert!(chosen.any(|job| job == newer));
+}
+
+#[test]
+fn a_newcomer_does_not_wait_for_all_that_another_job_is_owed() {
+    let [long, short, late] = [0, 1, 2].map(|n| JobId::new(allback_protocol::BankId::FIRST, n));
+    let (mut turns, second) = (FairShare::default(), Duration::from_secs(1));
+    turns.choose([long, short].into_iter());
+    turns.charge(long, 3600 * second);
+    let before = (0..3600).take_while(|_| {
+        let job = turns.choose([long, short, late].into_iter()).unwrap();
+        turns.charge(job, second);
+        job != late
+    });
+    assert!(before.count() <= 6);
 }

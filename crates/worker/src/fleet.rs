@@ -185,6 +185,11 @@ impl Fleet {
         self.all.iter().copied().max()
     }
 
+    /// To how many other banks tasks go.
+    pub fn open_banks(&self) -> usize {
+        self.banks.iter().filter(|&&(_, is_open)| is_open).count()
+    }
+
     pub fn domains_per_worker(&self) -> f64 {
         self.domains_per_worker.map_or(UNHEARD_DOMAINS_PER_WORKER, f64::from)
     }

@@ -31,6 +31,8 @@ struct Metered {
     /// A run lacks its first slot while it is ahead, or waits for table bytes.
     has_first_slot: bool,
     read_at: Time,
+    /// What it had cost by then.
+    cost: Duration,
 }
 
 impl Metered {
@@ -38,13 +40,17 @@ impl Metered {
     fn read(&mut self, now: Time) -> Duration {
         let time = now.saturating_sub(self.read_at);
         self.read_at += time;
-        time * (u32::from(self.extra_slots) + u32::from(self.has_first_slot))
+        let cost = time * (u32::from(self.extra_slots) + u32::from(self.has_first_slot));
+        self.cost += cost;
+        cost
     }
 }
 
 impl Meter {
     pub fn start(&mut self, at: usize, &Label { job, extra_slots, .. }: &Label, now: Time) {
-        self.runs.insert(at, Metered { job, extra_slots, has_first_slot: true, read_at: now });
+        let cost = Duration::ZERO;
+        self.runs
+            .insert(at, Metered { job, extra_slots, has_first_slot: true, read_at: now, cost });
         self.due_at.get_or_insert_with(|| now + INTERVAL);
     }
 
@@ -72,13 +78,14 @@ impl Meter {
         }
     }
 
-    /// Ends a run. What is left of its cost goes to the `loan` that it is part of, or else to the next commit.
-    pub fn stop(&mut self, at: usize, loan: Option<&mut Duration>, now: Time) {
-        let Some(mut run) = self.runs.remove(&at) else { return };
+    /// Ends a run, and gives its whole cost. What is left of that goes to the `loan` that it is part of, or else to the next commit.
+    pub fn stop(&mut self, at: usize, loan: Option<&mut Duration>, now: Time) -> Duration {
+        let Some(mut run) = self.runs.remove(&at) else { return Duration::ZERO };
         if !run.has_first_slot {
             self.ahead.retain(|&other| other != at);
         }
         *loan.unwrap_or_else(|| self.untold.entry(run.job).or_default()) += run.read(now);
+        run.cost
     }
 
     /// Has the next commit tell of what a loan has cost.
@@ -114,7 +121,8 @@ fn a_run_costs_only_while_it_has_its_slot() {
     let job = JobId::new(allback_protocol::BankId::FIRST, 0);
     let (mut meter, at) = (Meter::default(), Time::from_micros);
     for run in 0..3 {
-        let metered = Metered { job, extra_slots: 0, has_first_slot: true, read_at: at(0) };
+        let metered =
+            Metered { job, extra_slots: 0, has_first_slot: true, read_at: at(0), cost: at(0) };
         meter.runs.insert(run, metered);
     }
     (1..3).for_each(|run| meter.put_ahead(run, at(0)));

@@ -6,6 +6,7 @@ use allback_protocol::commit::Flush;
 use allback_protocol::kind::Kind;
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
 use allback_protocol::message::{FromBank, Profile};
+use allback_protocol::reserve::Keep;
 use allback_protocol::size::Needs;
 use allback_protocol::task::{Delivery, Label};
 use allback_protocol::window::{Pause, WindowNews};
@@ -404,4 +405,21 @@ fn a_disk_takes_copies_for_as_long_as_its_leaving_worker_waits_for_others() {
             std::iter::from_fn(|| worker.poll_event()).any(|it| matches!(it, Event::CloseDisk));
         assert_eq!(closes, copies.is_empty());
     }
+}
+
+#[test]
+fn a_light_run_that_waits_for_bytes_leaves_its_kept_slot_only_to_light_jobs() {
+    let (mut story, heavy) = (Story::new(), JobId::new(BankId::FIRST, 1));
+    story.tell(&FromBank::Keep(Keep { slots: 1, light: vec![job()] }));
+    let run = story.start(false, 0);
+    let leave = story.worker.waiting_runs().leave_slot_for(&run, WaitsFor::Home, 4, story.now);
+    story.worker.waiting_runs().step_aside();
+    story.job = heavy;
+    story.deliver(false, 0);
+    assert!(story.worker.start(story.now).is_none());
+    story.job = job();
+    let second = story.start(false, 0);
+    assert_eq!(story.worker.call(&second).label.job, job());
+    story.worker.finish(second, &mut Default::default(), story.now);
+    assert!(story.worker.waiting_runs().return_to_slot(leave, &run, story.now).is_ok());
 }

@@ -1,10 +1,12 @@
 //! A long task that saves its progress.
 
+use allback_protocol::pool;
 use allback_protocol::task::{Label, Place};
 
 use super::context::Context;
+use super::kinds;
 use super::window::wait_after_offers;
-use crate::{Error, Task};
+use crate::{Error, Task, shape};
 
 impl Context {
     /// Saves this task's progress: from now on it is `rest` that runs if this run errs or is lost. All that the run
@@ -46,10 +48,15 @@ impl Context {
         self.check_sound()?;
         self.settle()?;
         let mut heir = self.replacement(Place::Anywhere, rest)?;
-        if rest.pool().is_none() {
-            let kind = heir.label.kind;
-            heir.label.kind =
-                self.with_own_run(|it, run, _| it.checkpoints().in_pool_of(run, kind));
+        let pool = rest.pool().map_or_else(|| self.own_pool(), String::from);
+        if rest.pool().is_none() && pool != pool::DEFAULT {
+            heir.label.kind = heir.label.kind.in_pool(&pool);
+            let (name, kind) = shape::type_of(rest)?;
+            kinds::name_unless_known(
+                &self.identity,
+                kind.in_pool(&pool),
+                &pool::join(&name, &pool),
+            );
         }
         if self.has_unflushed_children() && self.has_ever_flushed() {
             return Err(Error::UnflushedAtCheckpoint);
@@ -60,6 +67,7 @@ impl Context {
         effects.marks.own -= std::mem::replace(&mut self.mark, heir.mark);
         self.label = Label { kind: heir.label.kind, ..self.label };
         heir.label = self.label;
+        self.last_heir = Some((heir.label.kind, pool));
         self.spending.note_checkpoint();
 
         let answer = self.identity.begin_asking(|worker, now| {
@@ -72,6 +80,14 @@ impl Context {
             return self.watch(Err(Error::Cancelled));
         }
         wait_after_offers(self)
+    }
+
+    /// That of the task which the run is of by now.
+    fn own_pool(&mut self) -> String {
+        match &self.last_heir {
+            Some((kind, pool)) if *kind == self.label.kind => pool.clone(),
+            _ => self.with_own_run(|it, run, _| it.checkpoints().pool_of(run).into()),
+        }
     }
 
     /// Whether this run should save its progress now, because its worker is leaving. Once that is so, the next

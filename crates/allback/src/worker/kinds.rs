@@ -62,19 +62,22 @@ impl Kinds {
         crate::error::check_name(&name)?;
         shape::note_form(task, kind)?;
         let layout = shape::layout_of(task)?;
-        Ok(*self.by_kind.entry(kind).or_insert_with(|| {
-            identity.with(|state, now| {
-                let is_known = state.worker.can_run(kind);
-                if !is_known {
-                    // Perhaps no worker knows it, and then `status` could not name it.
-                    state.worker.bank_link().request(
-                        Request::NameType(kind, name.into()),
-                        Handles::new(),
-                        now,
-                    );
-                }
-                Spawned { kind, layout, is_known }
-            })
+        Ok(*self.by_kind.entry(kind).or_insert_with(|| Spawned {
+            kind,
+            layout,
+            is_known: name_unless_known(identity, kind, &name),
         }))
     }
+}
+
+/// Says whether this worker can run a type. If not, perhaps none can, and the bank is told its name for `status`.
+pub(super) fn name_unless_known(identity: &Arc<Identity>, kind: Kind, name: &str) -> bool {
+    identity.with(|state, now| {
+        let is_known = state.worker.can_run(kind);
+        if !is_known {
+            let request = Request::NameType(kind, name.into());
+            state.worker.bank_link().request(request, Handles::new(), now);
+        }
+        is_known
+    })
 }

@@ -18,7 +18,7 @@ use allback_protocol::limits::{MAX_BATCH_BYTES, MAX_BOUNDS};
 use allback_protocol::message::{Lane, PerLane, Prefix};
 use allback_protocol::standing::Sort;
 use allback_protocol::suspension::CutId;
-use allback_protocol::task::Place;
+use allback_protocol::task::{Kind, Place};
 use allback_protocol::window::WindowNews;
 use allback_protocol::{AccountId, BankId, EscrowId, JobId, ScopeId, codec};
 use allback_sched::retry::Site;
@@ -108,6 +108,8 @@ pub(super) enum Item {
     Curtail(EscrowId),
     /// From its home: some job has gone back to a backup.
     Rewound,
+    /// The [name](super::type_names) of a type in a pool.
+    TypeName(Kind, String),
 }
 
 impl Item {
@@ -167,6 +169,7 @@ impl Item {
             Item::SeenKeys(message) => Vec::from_iter(message.share().map(Share::credit)),
             Item::Rewind(message) => Vec::from_iter(message.share().map(Share::credit)),
             Item::Owners(..) | Item::ForgetGoals(_) | Item::Names(_) => Vec::new(),
+            Item::TypeName(..) => Vec::new(),
             Item::Pause(_) | Item::Dropping(_) | Item::SuccessElsewhere(..) => Vec::new(),
             Item::Spread(..) | Item::Suspension(..) | Item::Deleted(_) | Item::Forgotten(_) => {
                 Vec::new()

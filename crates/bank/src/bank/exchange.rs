@@ -42,6 +42,9 @@ impl Bank {
                 let owners = Item::Owners(job, part.goals.owners.clone());
                 self.channels.with(bank).push(Lane::Credit, &owners);
             }
+            if is_new {
+                super::type_names::introduce(self, bank);
+            }
             if let Some(news) = self.windows.said_by(self.id) {
                 self.channels.with(bank).push(Lane::Credit, &Item::Windows(news.clone()));
             }
@@ -102,6 +105,7 @@ impl Bank {
             Item::Return(credit) if self.ledger.expects(&credit) => self.ledger.accept(credit),
             Item::Cancel(account) => self.handle_cancel(account),
             Item::Curtail(escrow) => super::escrows::note_curtailed(self, escrow),
+            Item::TypeName(kind, name) => _ = self.identities.type_names.remember(kind, &name),
             Item::Rewound => self.windows.note_rewind(),
             Item::Spread(scope, bank) => self.audiences.add(
                 scope,

@@ -36,6 +36,9 @@ pub(crate) struct HeldTasks {
     keyed: u32,
     #[serde(default)]
     sticky: u32,
+    /// How many of those each job has.
+    #[serde(default)]
+    sticky_counts: SizesByJob,
     #[serde(default)]
     trail: u64,
     /// The members of escrows that this entry has delivered, and that the worker has not claimed. Empty between entries.
@@ -98,6 +101,10 @@ impl HeldTasks {
         self.sticky
     }
 
+    pub(super) fn sticky_counts(&self) -> &SizesByJob {
+        &self.sticky_counts
+    }
+
     pub fn sizes(&self) -> &SizesByJob {
         &self.sizes
     }
@@ -108,8 +115,10 @@ impl HeldTasks {
 
     /// An older release kept no counts.
     pub(super) fn recount(&mut self) {
-        self.counts = SizesByJob::default();
+        (self.counts, self.sticky_counts) = Default::default();
         self.by_id.values().for_each(|task| self.counts.add((task.job(), 1)));
+        let sticky = self.by_id.values().filter(|task| task.is_sticky());
+        sticky.for_each(|task| self.sticky_counts.add((task.job(), 1)));
     }
 
     pub(super) fn troubled(&self) -> impl Iterator<Item = &Task> {
@@ -187,7 +196,10 @@ impl HeldTasks {
         }
         self.hindered.extend(task.trouble().map(|_| id));
         self.large.extend(task.is_large().then_some(id));
-        self.sticky += u32::from(task.is_sticky());
+        if task.is_sticky() {
+            self.sticky += 1;
+            self.sticky_counts.add((task.job(), 1));
+        }
         self.by_id.insert(id, task);
     }
 
@@ -200,7 +212,10 @@ impl HeldTasks {
         self.counts.remove((task.job(), 1));
         task.scope().into_iter().chain(task.escrow()).for_each(|it| self.count_out_of(it));
         self.keyed -= u32::from(task.keyed);
-        self.sticky -= u32::from(task.is_sticky());
+        if task.is_sticky() {
+            self.sticky -= 1;
+            self.sticky_counts.remove((task.job(), 1));
+        }
         Some(task)
     }
 

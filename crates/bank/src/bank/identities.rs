@@ -1,7 +1,7 @@
 //! The live workers and clients of a bank, and the shares that each of them holds.
 
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use allback_credit::{Ledger, Share};
 use allback_protocol::commit::{Reply, ScopeEnd, WorkerDemand};
@@ -12,7 +12,7 @@ use allback_protocol::message::Profile;
 use allback_protocol::opening::Backlog;
 use allback_protocol::summary::QueueSummary;
 use allback_protocol::task::Kind;
-use allback_protocol::{AccountId, JobId, TableId, TaskId, WorkerId, pool};
+use allback_protocol::{AccountId, JobId, TableId, TaskId, WorkerId};
 use allback_sched::balance::WorkerLoad;
 use serde::{Deserialize, Serialize};
 
@@ -25,15 +25,15 @@ use super::remote_call::RemoteCalls;
 use super::returned::Stranded;
 
 use super::held_tasks::HeldTasks;
+use super::large_turns::LargeTurns;
 use super::sizes::MemorySize;
 use super::standing::Standing;
 use super::task::Task;
 use super::task_report::TaskReport;
+use super::type_names::{MAX_NAME_BYTES, TypeNames};
 
 /// A worker may name so many types that it spawns and cannot run.
 const MAX_NAMED: usize = 256;
-/// So many names of types outlast the workers that knew them.
-const MAX_FORMER: usize = 256;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Identities {
@@ -41,10 +41,8 @@ pub(crate) struct Identities {
     pub live: BTreeMap<WorkerId, Identity>,
     /// Keys map to buckets. A newcomer takes a vacant one, so other workers keep their keys.
     buckets: Vec<Option<WorkerId>>,
-    /// The types in pools that workers knew which have gone, the latest last. Without them, nobody could say for which
-    /// pool tasks wait once that has shrunk to nothing.
-    #[serde(default)]
-    former_types: VecDeque<(Kind, String)>,
+    #[serde(default, alias = "former_types")]
+    pub(super) type_names: TypeNames,
     #[serde(default)]
     pub(super) stranded: Stranded,
 }
@@ -61,7 +59,7 @@ pub(crate) struct Identity {
     /// While it is absent its demand is none, and this is what it was before.
     pub absence: Option<WorkerDemand>,
     #[serde(default)]
-    pub(super) is_draining: bool,
+    pub is_draining: bool,
     /// What waited on it at the commit of this number.
     pub summary: (u64, QueueSummary),
     /// The tasks on it that lack a slot, as it last said.
@@ -90,6 +88,9 @@ pub(crate) struct Identity {
     pub(super) staged: BTreeMap<TaskId, Staged>,
     #[serde(default)]
     pub standing: Standing,
+    /// Only while large tasks wait that it could run.
+    #[serde(default)]
+    pub(super) large_turns: Option<Box<LargeTurns>>,
 }
 
 /// What an unfinished task has made. It is undone if the task has to run again.
@@ -288,6 +289,7 @@ impl Identities {
             remote_calls: RemoteCalls::default(),
             staged: BTreeMap::new(),
             standing: Standing::default(),
+            large_turns: None,
         };
         self.live.insert(id, identity);
     }
@@ -315,18 +317,13 @@ impl Identities {
         while self.buckets.pop_if(|bucket| bucket.is_none()).is_some() {}
         let identity = self.live.remove(&id)?;
         let types = identity.profile.types.iter().chain(identity.named.iter());
-        for (kind, name) in types.filter(|(_, name)| pool::split(name).1 != pool::DEFAULT) {
-            self.former_types.retain(|it| it.0 != kind);
-            self.former_types.push_back((kind, name.into()));
-            self.former_types.drain(..self.former_types.len().saturating_sub(MAX_FORMER));
-        }
+        types.for_each(|(kind, name)| _ = self.type_names.remember(kind, name));
         Some(identity)
     }
 
     /// The names of types that perhaps no worker knows.
     pub(super) fn named(&self) -> impl Iterator<Item = (Kind, &str)> {
-        let former = self.former_types.iter().map(|(kind, name)| (*kind, &**name));
-        self.live.values().flat_map(|it| it.named.iter()).chain(former)
+        self.live.values().flat_map(|it| it.named.iter()).chain(self.type_names.iter())
     }
 }
 
@@ -350,7 +347,7 @@ impl Identity {
 
     /// Keeps the name of a type that it has spawned and cannot run, for as long as it lives.
     pub(super) fn name_type(&mut self, kind: Kind, name: &str) {
-        if self.named.iter().len() < MAX_NAMED && name.len() <= 256 {
+        if self.named.iter().len() < MAX_NAMED && name.len() <= MAX_NAME_BYTES {
             self.named = self.named.iter().chain([(kind, name)]).collect();
         }
     }

@@ -5,16 +5,16 @@
 
 use std::cmp::Reverse;
 
-use allback_protocol::WorkerId;
 use allback_protocol::message::Lane;
-use allback_protocol::size::Class;
+use allback_protocol::size::{Class, Needs};
 use allback_protocol::task::Place;
+use allback_protocol::{JobId, WorkerId};
 use allback_sched::standing::Standings;
 
-use super::Bank;
 use super::channel::Item;
 use super::identities::{Identities, Identity};
 use super::task::Task;
+use super::{Bank, large_turns};
 use crate::command::Vacancy;
 
 /// Long enough for a worker to give back a task. Later, that bank may be full or down.
@@ -78,29 +78,36 @@ impl Bank {
     }
 
     pub(super) fn feed_large(&mut self) {
+        large_turns::feed(self);
+        let Some(vacancy) = self.vacancy() else { return };
         let mut queues = Vec::from_iter(self.queues.large());
         // They take turns to go first, or one could starve the rest. Entries may come in a fixed rhythm.
         let first = allback_protocol::fleet::mix(self.position) as usize % queues.len().max(1);
         queues.rotate_left(first);
         for (_, tasks) in queues {
-            while let Some(mut task) = tasks.pop_ready(&mut self.parts, &self.windows) {
-                let worker = self.identities.soonest_for(&task, &self.standings);
-                let prospect = worker.and_then(|it| self.identities.live[&it].prospect(&task));
-                if prospect != Some(Prospect::AtOnce)
-                    && let Some(vacancy) = self.vacancy().filter(|&it| self.may_take(&task, it))
-                {
-                    self.queues.vacancy = None;
-                    task.history.get_or_insert_default().took_a_vacancy = true;
-                    let item = Item::Task(Place::Anywhere, task);
-                    self.channels.with(vacancy.bank).push(Lane::Work, &item);
-                } else if let Some(worker) = worker {
-                    self.identities.committing(worker).tasks.deliver(task, false);
-                } else {
-                    tasks.put_back(&mut self.parts, task);
-                    break;
+            match tasks.pop_ready(&mut self.parts, &self.windows) {
+                Some(task) if self.may_take(&task, vacancy) => {
+                    return self.fill_vacancy(vacancy, task);
                 }
+                Some(task) => tasks.put_back(&mut self.parts, task),
+                None => {}
             }
         }
+    }
+
+    /// Gives a task to `worker`, which has room for it, unless it would start sooner at another bank.
+    pub(super) fn place_large(&mut self, task: Task, worker: WorkerId) {
+        let must_wait = self.identities.live[&worker].prospect(&task) != Some(Prospect::AtOnce);
+        match self.vacancy().filter(|&it| must_wait && self.may_take(&task, it)) {
+            Some(vacancy) => self.fill_vacancy(vacancy, task),
+            None => self.identities.committing(worker).tasks.deliver(task, false),
+        }
+    }
+
+    fn fill_vacancy(&mut self, vacancy: Vacancy, mut task: Task) {
+        self.queues.vacancy = None;
+        task.history.get_or_insert_default().took_a_vacancy = true;
+        self.channels.with(vacancy.bank).push(Lane::Work, &Item::Task(Place::Anywhere, task));
     }
 }
 
@@ -116,7 +123,7 @@ impl Identities {
         self.live.iter().filter(|(_, it)| it.free_slots() <= 0)
     }
 
-    fn soonest_for(&self, task: &Task, standings: &Standings) -> Option<WorkerId> {
+    pub(super) fn soonest_for(&self, task: &Task, standings: &Standings) -> Option<WorkerId> {
         let ranked = self.live.iter().filter_map(|(&worker, identity)| {
             let is_shunned = task.born.away && task.born.worker() == worker;
             // Among equals, whoever was given least so far, so that they spread out.
@@ -135,24 +142,36 @@ impl Identity {
     }
 
     /// How many slots would be left if all its tasks ran at once.
-    fn free_slots(&self) -> i64 {
+    pub(super) fn free_slots(&self) -> i64 {
         let size = self.profile.size();
         let extra: u64 =
             self.tasks.large().map(|it| u64::from(it.needs().part_of(size).0 - 1)).sum();
         i64::from(self.profile.slots) - i64::from(self.load().tasks) - extra as i64
     }
 
+    /// The job and the slots of each large task, but for one that is in line behind the others.
+    pub(super) fn seated_large(&self) -> Vec<(JobId, u32)> {
+        let (size, mut taken) = (self.profile.size(), 0);
+        let parts = self.tasks.large().map(|it| (it.job(), it.needs().part_of(size).0));
+        Vec::from_iter(parts.take_while(|&(_, slots)| {
+            taken += slots;
+            taken <= size.slots()
+        }))
+    }
+
     pub(super) fn prospect(&self, task: &Task) -> Option<Prospect> {
-        if self.demand.want == 0 || !self.takes(task) {
-            return None;
-        }
+        (self.demand.want > 0 && self.takes(task)).then(|| self.room_for(task.needs()))?
+    }
+
+    /// The same for any task that it takes, and that has these `needs`.
+    pub(super) fn room_for(&self, needs: Needs) -> Option<Prospect> {
         let size = self.profile.size();
         let fits =
             |(slots, mib): (u32, u64)| slots <= size.slots() && mib <= size.memory_mib.into();
         let add =
             |sum: (u32, u64), more: (u32, u64)| (sum.0.saturating_add(more.0), sum.1 + more.1);
         let parts = || self.tasks.large().map(|it| it.needs().part_of(size));
-        let (taken, part) = (parts().fold((0, 0), add), task.needs().part_of(size));
+        let (taken, part) = (parts().fold((0, 0), add), needs.part_of(size));
         if fits(add(taken, part)) {
             let is_free = self.free_slots() >= part.0.into();
             return Some(if is_free { Prospect::AtOnce } else { Prospect::AfterSmall });

@@ -316,13 +316,16 @@ impl Queues {
         parts: &mut JobParts,
         identities: &Identities,
         directory: &Directory,
+        now_ms: u64,
     ) {
         self.by_kind.retain(|_, tasks| !tasks.is_empty(parts));
         self.large.retain(|_, tasks| !tasks.is_empty(parts));
+        if self.is_stale || self.sticky.due_at_ms().is_some_and(|at| now_ms >= at) {
+            self.sticky.rematch(directory, now_ms);
+        }
         if !std::mem::take(&mut self.is_stale) {
             return;
         }
-        self.sticky.reconsider();
         let is_less_common = self.count_types(identities, directory);
         let is_larger = self.count_sizes(identities, directory);
         if (self.count_kinds_anywhere(directory) || is_larger) && !self.unsorted.is_empty(parts) {
@@ -431,7 +434,7 @@ impl Queues {
             return Vec::new();
         };
         let (mut total, mut all) = (0, Vec::new());
-        for queue in self.staying() {
+        for queue in self.staying().chain(self.sticky.yet_to_move(parts)) {
             for (job, tasks) in queue.jobs(parts).filter(|(job, _)| !cancelled.contains(job)) {
                 total += tasks.bytes() + tasks.cleanup_bytes();
                 all.extend((tasks.holdings().len() >= 2).then_some((tasks.bytes(), job, queue)));
@@ -542,7 +545,7 @@ fn the_common_queue_never_has_a_task_that_some_worker_cannot_run() {
             Profile { nonce, host, pid, slots: 1, disk, inbox, types, memory: Default::default() };
         identities.add(WorkerId { bank, serial }, profile, Default::default());
         queues.note_change();
-        queues.rematch(parts, &identities, &Directory::new(BankId::FIRST));
+        queues.rematch(parts, &identities, &Directory::new(BankId::FIRST), 0);
         while let Some(task) = queues.pop_displaced(parts, &mut Budget::new(usize::MAX)) {
             queues.push(parts, task);
         }

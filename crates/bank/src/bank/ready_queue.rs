@@ -226,6 +226,22 @@ impl ReadyQueue {
         })
     }
 
+    /// The same for its next task, but that the job has had a turn if it gets one.
+    pub(super) fn pop_as_turn(
+        self,
+        parts: &mut JobParts,
+        job: JobId,
+        suits: impl FnOnce(&Task) -> bool,
+    ) -> Option<Task> {
+        self.pop_if(parts, job, End::Next, suits).inspect(|_| self.end_turn(parts, job))
+    }
+
+    /// Has `job` wait for its next turn.
+    pub(super) fn end_turn(self, parts: &mut JobParts, job: JobId) {
+        let stake = parts.stake(job);
+        parts.rosters.by_queue.entry(self).and_modify(|roster| roster.turns.serve(job, stake));
+    }
+
     fn roster(self, parts: &JobParts) -> Option<&Roster> {
         parts.rosters.by_queue.get(&self)
     }
@@ -244,8 +260,7 @@ impl ReadyQueue {
             return pop(parts, job);
         }
         let serve = |parts: &mut JobParts, job| {
-            let stake = parts.stake(job);
-            parts.rosters.by_queue.get_mut(&self)?.turns.serve(job, stake);
+            self.end_turn(parts, job);
             pop(parts, job)
         };
         let first = self.roster(parts)?.turns.iter().next()?;

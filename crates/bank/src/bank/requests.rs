@@ -103,6 +103,7 @@ impl Bank {
             Request::KeepBorrowed(table) => self.keep_borrowed(worker, table),
             Request::NameType(kind, name) => {
                 self.identities.committing(worker).name_type(kind, &name);
+                super::type_names::publish(self, kind, name);
                 Ok(Reply::Ok)
             }
             Request::Ping => Ok(Reply::Ok),

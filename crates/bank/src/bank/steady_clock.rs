@@ -46,6 +46,7 @@ impl Bank {
     pub(crate) fn wakes_in_ms(&self) -> Option<u64> {
         let now_ms = self.clock.now_ms();
         let ends = self.queues.set_aside.due_at().into_iter().chain(self.standings.review_at());
+        let ends = ends.chain(self.queues.sticky.due_at_ms());
         let ends = ends.chain(self.suspensions.due_at(now_ms));
         let ends = ends.chain(self.loads.first_due().map(|(at_ms, _)| at_ms));
         let ends = ends.chain(self.loads.first_hold_ends());

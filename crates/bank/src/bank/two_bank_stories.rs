@@ -12,7 +12,7 @@ use allback_protocol::message::{BankInfo, Lane, Profile};
 use allback_protocol::scope::{Continuation, Role};
 use allback_protocol::status::Verdict;
 use allback_protocol::summary::Pass;
-use allback_protocol::task::{Kind, Label, Members, Output, Place, Spawn};
+use allback_protocol::task::{Kind, Label, Members, Output, Place, Spawn, StickyKey};
 use allback_protocol::{BankId, JobId, TaskId, WorkerId, codec};
 use bytes::Bytes;
 
@@ -1080,4 +1080,47 @@ fn an_ancestors_results_are_not_dropped_with_those_of_a_second_canceller_in_its_
         first.send_home(TaskReport { ending: Some(Ending::Cancelled), ..report });
         assert_eq!(finish(&mut first, &mut second, job), (Verdict::Done, vec![(false, 1)]));
     }
+}
+
+#[test]
+fn every_bank_can_name_a_pool_that_was_asked_for_or_has_lost_its_workers() {
+    let [mut first, mut second] = two_banks();
+    let [asked, lost] = ["asked", "lost"].map(|it| (KIND.in_pool(it), format!("task (pool {it})")));
+    ask(&mut second, Request::NameType(asked.0, asked.1.clone()));
+    catch_up(&mut second, &mut first);
+    for types in [[lost.clone()].into_iter().collect(), Default::default()] {
+        apply(&mut first, Command::Types { bank: second.id, types });
+    }
+    let mut third = Bank::new(BankId(2));
+    apply(&mut third, Command::Found { nonce: 1, rules: Rules::default() });
+    apply(
+        &mut first,
+        Command::Learn(BankInfo { id: third.id, nonce: 1, version: 0, replicas: vec![] }),
+    );
+    catch_up(&mut first, &mut third);
+    for bank in [first, third] {
+        assert!(bank.identities.named().eq([&asked, &lost].map(|it| (it.0, &*it.1))));
+    }
+}
+
+#[test]
+fn sticky_backlogs_go_to_disk_while_they_wait_to_follow_their_keys() {
+    let [_, mut bank] = two_banks();
+    bank.rules.work_per_entry = 300;
+    apply(&mut bank, Command::SpillAbove(Some(100_000)));
+    let (born, mut job) = (identity(&bank), bank.ledger.open());
+    for key in 0..20_000 {
+        let task = Task::first(bank.ledger.split(&mut job), KIND, vec![], &[0; 200], born);
+        bank.place_here(Place::Anywhere, task.with_wishes(0, Some(StickyKey(key % 500))));
+    }
+    bank.ledger.give_back(job);
+    (0..400).for_each(|_| _ = bank.apply(&[]));
+    let mut most = 0;
+    for nonce in 2..12 {
+        let profile = Profile { nonce, ..bank.identities.live[&born].profile.clone() };
+        apply(&mut bank, Command::Join(profile));
+        (0..12).for_each(|_| _ = bank.apply(&[]));
+        most = most.max(bank.parts.queued_bytes());
+    }
+    assert!(most < 300_000, "{most} bytes were in memory");
 }

@@ -93,6 +93,8 @@ pub(super) struct WorkerLink {
 pub(super) struct Keeping {
     /// A hash of the worker's types, once it has been needed.
     pub group: Option<u64>,
+    /// The group that it has joined for being alone in that.
+    pub wider_group: Option<u64>,
     pub order: Keep,
     pub kept: u32,
     /// Whether the worker has been given an order on this link.

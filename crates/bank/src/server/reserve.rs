@@ -9,7 +9,7 @@ use allback_protocol::pace::Pace;
 use allback_protocol::reserve::{Keep, Kept};
 use allback_protocol::settings::Stake;
 use allback_protocol::summary::Pass;
-use allback_protocol::{JobId, WorkerId};
+use allback_protocol::{JobId, WorkerId, pool};
 use allback_sched::reserve::{Demand, Reserve, Seat};
 use allback_sched::tuning::{PLAN_COST, SURVEY_SAVINGS};
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -94,7 +94,8 @@ impl Reserves {
             self.expects_light_jobs |= slots > 0;
         }
         keeping.kept = slots.min(keeping.order.slots);
-        if let Some(reserve) = keeping.group.and_then(|group| self.groups.get_mut(&group)) {
+        let group = keeping.group.filter(|it| self.groups.contains_key(it)).or(keeping.wider_group);
+        if let Some(reserve) = group.and_then(|group| self.groups.get_mut(&group)) {
             runs.into_iter().for_each(|runs| reserve.record(runs));
         }
         self.is_stale = true;
@@ -153,7 +154,10 @@ impl Reserves {
                 if seats.iter().any(|seat| seat.kept > 0) {
                     self.served.extend(queues);
                 }
-                orders.extend(seats.iter().map(|seat| (seat.worker, order_for(bank, seat))));
+                // With no slot to be kept, a light task that is handed back would only lose its place on its worker.
+                if seats.iter().any(|seat| seat.asked > 0) {
+                    orders.extend(seats.iter().map(|seat| (seat.worker, order_for(bank, seat))));
+                }
             }
         }
         for (_, Pass { job, to, .. }) in &self.passes {
@@ -194,7 +198,8 @@ fn look_at_workers(bank: &Bank, workers: &mut Workers) -> BTreeMap<Group, View> 
     for (&worker, identity) in &bank.identities.live {
         // A large task takes any slot that comes free, so none can be kept beside it.
         let has_large = identity.tasks.large().next().is_some();
-        let is_unfit = identity.absence.is_some() || identity.standing.is_doubted() || has_large;
+        let is_leaving = identity.absence.is_some() || identity.is_draining;
+        let is_unfit = is_leaving || identity.standing.is_doubted() || has_large;
         // Sticky tasks can run nowhere else, so one slot is left to them.
         let has_sticky = identity.tasks.sticky() > 0 || bank.queues.wait_for(worker);
         let most = identity.profile.slots.min(u16::MAX.into()).saturating_sub(has_sticky.into());
@@ -224,15 +229,51 @@ fn look_at_workers(bank: &Bank, workers: &mut Workers) -> BTreeMap<Group, View> 
         keeping.kept = kept;
         view.seats.push(Seat { worker, slots, asked, kept, taken: taken.min(slots) });
     }
+    let lone = Vec::from_iter(views.extract_if(.., |_, view| !view.can_keep(bank)));
+    lone.into_iter().for_each(|(_, view)| join_by_default_pool(bank, workers, &mut views, view));
     views.retain(|_, view| view.can_keep(bank));
     views
+}
+
+/// Has a worker of one slot that is `alone` in its group join the others that differ from it only in their further pools.
+/// It stays out while tasks wait that need those, since its slot may be the only one for them.
+fn join_by_default_pool(
+    bank: &Bank,
+    workers: &mut Workers,
+    views: &mut BTreeMap<Group, View>,
+    alone: View,
+) {
+    let worker = alone.seats[0].worker;
+    let types = &bank.identities.live[&worker].profile.types;
+    let unpooled = Vec::from_iter(types.unpooled());
+    let is_needed = bank.queues.small().any(|(kind, queue)| {
+        kind.is_some_and(|kind| types.contains(kind) && !unpooled.contains(&kind))
+            && !queue.is_empty(&bank.parts)
+    });
+    if is_needed || unpooled.is_empty() {
+        return;
+    }
+    let group = FxBuildHasher.hash_one((unpooled, pool::DEFAULT));
+    if let Some(line) = workers.get_mut(&worker).and_then(|it| it.line.as_mut()) {
+        line.keeping.wider_group = Some(group);
+    }
+    let view = views.entry(group).or_default();
+    view.seats.extend(alone.seats);
+    view.seats.sort_unstable_by_key(|seat| seat.worker);
+    for (job, Demand { tasks, running, .. }) in alone.demands {
+        let demand = view.demand(bank, job);
+        (demand.tasks, demand.running) =
+            (demand.tasks.saturating_add(tasks), demand.running + running);
+    }
 }
 
 /// Adds the tasks that wait at the bank, each to the largest group that can run it.
 fn look_at_queues(bank: &Bank, views: &mut BTreeMap<Group, View>) {
     for (kind, queue) in bank.queues.small() {
-        let types = |view: &View| &bank.identities.live[&view.seats[0].worker].profile.types;
-        let able = views.values_mut().filter(|it| kind.is_none_or(|kind| types(it).contains(kind)));
+        let knows = |seat: &Seat| {
+            kind.is_none_or(|kind| bank.identities.live[&seat.worker].profile.types.contains(kind))
+        };
+        let able = views.values_mut().filter(|view| view.seats.iter().all(knows));
         let Some(view) = able.max_by_key(|view| view.slots()) else { continue };
         view.queues.push(queue);
         let is_light =

@@ -19,6 +19,8 @@ pub struct Visit {
     table: Option<TableRef>,
     /// It takes a checkpoint, and leaves the rest to a task that names no pool.
     pauses: bool,
+    /// Before that it takes one whose task names this pool.
+    moves_to: Option<String>,
 }
 
 fn visit(name: &str, pool: Option<&str>, children: Vec<Visit>) -> Visit {
@@ -35,6 +37,9 @@ impl Task for Visit {
     fn run(self, cx: &mut Context) -> Result<(), TaskError> {
         let here = std::env::var("ALLBACK_POOL").unwrap_or("none".into());
         cx.add(&format!("{} in {here}", self.name), 1);
+        if let Some(pool) = &self.moves_to {
+            cx.checkpoint(&visit("overtaken", Some(pool), Vec::new()))?;
+        }
         if self.pauses {
             cx.checkpoint(&visit("rest", None, Vec::new()))?;
             return Err("it pauses".into());
@@ -75,6 +80,15 @@ fn each_task_runs_in_its_own_pool_and_stays_there_after_a_checkpoint() {
     let bad = client.submit("bad", &visit("", Some("a,b"), Vec::new()));
     assert!(matches!(bad, Err(Error::BadPool(_))));
     up.run("worker --pool a/b").assert_error("a pool's name");
+}
+
+#[test]
+fn a_second_checkpoint_keeps_the_pool_that_the_first_has_named() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--workers 2 --banks 1 --slots 1 --pools gpu");
+    let task = Visit { pauses: true, moves_to: Some("gpu".into()), ..visit("a", None, Vec::new()) };
+    let counters = done(&up.client().submit("moves", &task).unwrap()).counters;
+    assert_eq!(format!("{counters:?}"), r#"{"a in none": 1, "rest in gpu": 1}"#);
 }
 
 #[test]

@@ -63,6 +63,8 @@ struct Record {
     is_heavy: bool,
     /// How many of its runs have ended.
     runs: u32,
+    /// Whether it has had tasks waiting, or a run has ended, since it became heavy.
+    has_more: bool,
     /// The turn since which it has waited.
     since: u64,
     /// How many of its runs in a row were brief, and how long those have lately taken.
@@ -96,6 +98,7 @@ impl Reserve {
         let follow =
             |old: Duration| if run > old { (old + run) / 2 } else { (15 * old + run) / 16 };
         if record.is_heavy {
+            record.has_more = true;
             self.heavy_run = Some(self.heavy_run.map_or(run, follow));
         } else if run > BRIEF_RUN {
             record.brief_runs = 0;
@@ -116,6 +119,9 @@ impl Reserve {
         let least_vacant = slots.div_ceil(SLOTS_PER_VACANCY);
         let owners = shares::divide(demands, slots.saturating_sub(least_vacant).max(1));
         self.judge(&owners, slots, elapsed, now);
+        let shared = slots.saturating_sub(self.held_by_former_light_jobs(&owners));
+        // With the only one of those kept, the heavy jobs would stand still. Its worker shares it by time instead.
+        self.is_contended &= shared > 1 || shared == slots;
         if !self.is_contended {
             (self.mean, self.peak, self.short_since, self.heavy_run) = Default::default();
             seats.iter_mut().for_each(|seat| (seat.asked, seat.kept) = (0, 0));
@@ -126,7 +132,7 @@ impl Reserve {
         let (least, most) =
             if self.expects_more(now) { (least_vacant, least_vacant + slack) } else { (0, 0) };
         // However many owners of light jobs there are, the heavy ones must go on.
-        let limit = slots.saturating_sub(slots.div_ceil(SLOTS_PER_HEAVY)).max(1);
+        let limit = shared.saturating_sub(shared.div_ceil(SLOTS_PER_HEAVY)).max(1);
         let room = |seats: &[Seat]| limit.saturating_sub(seats.iter().map(|it| it.taken).sum());
         let (passes, unserved) = self.grant(&owners, room(seats), most, seats);
 
@@ -168,6 +174,7 @@ impl Reserve {
                 && record.runs <= demand.running;
             record.is_heavy = record.greed == HEAVY_AFTER && !may_be_ending
                 || record.is_heavy && !record.greed.is_zero();
+            record.has_more = record.is_heavy && (record.has_more || demand.tasks > demand.running);
             record.is_present = true;
             has_heavy |= record.is_heavy && demand.is_heavy;
             wanted += u64::from(demand.tasks);
@@ -182,6 +189,15 @@ impl Reserve {
         // The jobs of a flood may each be over before they are heavy.
         let is_flooded = self.full_for >= HEAVY_AFTER / 2 && owners.iter().any(|it| it.floods);
         self.is_contended = has_heavy || is_flooded && (owners.len() > 1 || self.expects_more(now));
+    }
+
+    /// The slots of the jobs that have become heavy only because their last runs go on, if other heavy jobs want more.
+    /// Each was light when it got its slot. So a series of such jobs could have all, and yet pass for the heavy ones' part.
+    fn held_by_former_light_jobs(&self, owners: &[Owner]) -> u32 {
+        let jobs = owners.iter().flat_map(|owner| &owner.jobs).map(|it| it.demand);
+        let (wanting, ending): (Vec<_>, Vec<_>) =
+            jobs.filter(|it| it.is_heavy).partition(|it| self.jobs[&it.job].has_more);
+        if wanting.is_empty() { 0 } else { ending.iter().map(|it| it.running).sum() }
     }
 
     /// Expects light jobs, because another bank has had one, or an earlier leader has had slots kept.

@@ -121,23 +121,27 @@ impl Starting<'_> {
             }
             self.tasks.held[at].state = State::Halted;
         };
-        Some(self.begin_run(at, now))
+        Some(self.begin_run(at, !is_kept, now))
     }
 
     /// Starts the first of the large tasks that wait.
     pub fn start_large(&mut self, now: Time) -> Option<Run> {
-        self.tasks.room.start(now).map(|at| self.begin_run(at, now))
+        self.tasks.room.start(now).map(|at| self.begin_run(at, false, now))
     }
 
-    fn begin_run(&mut self, at: usize, now: Time) -> Run {
+    fn begin_run(&mut self, at: usize, is_in_turn: bool, now: Time) -> Run {
         self.tasks.memory.start(
             at,
             work(&self.tasks.held[at].call.label),
             self.tasks.room.needs(at),
             now,
         );
-        self.tasks.keeper.start(self.tasks.held[at].call.label.job);
-        self.tasks.turns.start(self.tasks.held[at].call.label.job);
+        let job = self.tasks.held[at].call.label.job;
+        self.tasks.keeper.start(job);
+        match is_in_turn {
+            true => self.tasks.turns.start(job),
+            false => self.tasks.turns.start_out_of_turn(job),
+        }
         self.tasks.held[at].state = State::Running { since: now };
         self.tasks.meter.start(at, &self.tasks.held[at].call.label, now);
         self.tasks.running += 1;

@@ -55,10 +55,15 @@ impl Stopping<'_> {
 
     /// Charges a run's job for the rest of its time. Call it before [`Stopping::stop`].
     pub fn stop_meter(&mut self, &Run(at): &Run, now: Time) {
-        let Tasks { held, speculations, meter, .. } = &mut *self.tasks;
+        let Tasks { held, speculations, meter, queue, turns, .. } = &mut *self.tasks;
         let loan =
             held[at].speculation.map(|no| &mut speculations[no]).filter(|it| it.is_on_loan());
-        meter.stop(at, loan.map(|loan| &mut loan.cost), now);
+        let cost = meter.stop(at, loan.map(|loan| &mut loan.cost), now);
+        // However the run ends, or jobs whose runs all fail would have every turn.
+        let job = held[at].call.label.job;
+        if queue.jobs().any(|rival| rival != job) && !cost.is_zero() {
+            turns.charge(job, cost);
+        }
     }
 
     /// Frees the run's slot. Gives the task and when it started, unless it was abandoned.
@@ -70,12 +75,7 @@ impl Stopping<'_> {
         self.tasks.room.stop(at, now);
         self.tasks.stopwatch.stop(at);
         let Held { call, state, .. } = &self.tasks.held[at];
-        let has_rival = || self.tasks.queue.jobs().any(|job| job != call.label.job);
-        let took = match (*state, now) {
-            (State::Running { since }, Some(now)) if has_rival() => now.saturating_sub(since),
-            _ => Time::ZERO,
-        };
-        self.tasks.turns.stop(call.label.job, took);
+        self.tasks.turns.stop(call.label.job);
         self.tasks.keeper.stop(call.label.job, || match *state {
             State::Running { since } => Some(now?.saturating_sub(since)),
             _ => None,

@@ -2,7 +2,6 @@
 
 use allback_protocol::commit::{ChildrenDigest, Request};
 use allback_protocol::link::Time;
-use allback_protocol::task::Kind;
 use allback_protocol::window::Pause;
 
 use super::waiting::Sends;
@@ -60,10 +59,10 @@ impl Checkpoints<'_> {
         ticket
     }
 
-    /// The kind of an heir that is to stay in the pool of the task of `run`.
-    pub fn in_pool_of(&self, run: &Run, heir: Kind) -> Kind {
+    /// The pool of the task of `run`, if this worker has its type.
+    pub fn pool_of(&self, run: &Run) -> &str {
         let tasks = &self.worker.tasks;
-        heir.in_pool(tasks.types().pool_of(tasks[run.0].call.label.kind))
+        tasks.types().pool_of(tasks[run.0].call.label.kind)
     }
 
     /// The version under which an earlier run of the same task has flushed, if any has.

@@ -62,10 +62,10 @@ impl Worker {
                 if self.session.has_inbox() {
                     self.borrower.handle_epoch(news.epoch);
                     self.tasks.renewer().set_epoch(self.borrower.epoch().unwrap_or_default());
-                    let newest = self.fleet.newest();
+                    let (newest, open) = (self.fleet.newest(), self.fleet.open_banks());
                     self.fleet.handle_news(news);
                     self.puts().review_allowance();
-                    if self.fleet.newest() > newest {
+                    if self.fleet.newest() > newest || self.fleet.open_banks() > open {
                         self.tasks.shedding().shed_sticky();
                     }
                 }

@@ -269,7 +269,7 @@ impl Worker {
 
     /// How many more tasks of any job could begin.
     fn free_slots(&self) -> usize {
-        self.open_slots().saturating_sub(self.begun() + KeptSlots::of(self).vacant) as usize
+        self.open_slots().saturating_sub(self.begun() + KeptSlots::of(self).free()) as usize
     }
 
     /// How many runs have begun that may still count.
@@ -283,7 +283,8 @@ impl Worker {
 
     /// How many tasks should have begun, outside the slots that are kept for light jobs.
     fn width(&self) -> u32 {
-        self.open_slots().saturating_sub(KeptSlots::of(self).all())
+        let kept = KeptSlots::of(self);
+        self.open_slots().saturating_sub(kept.all() + kept.left)
     }
 
     /// How many tasks there are slots for, counting those that wait for bytes.

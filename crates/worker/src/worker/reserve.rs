@@ -5,12 +5,15 @@ use allback_protocol::link::Time;
 use allback_protocol::message::ToBank;
 
 use super::Worker;
+use crate::tasks::State;
 
 /// The slots that heavy jobs may not have just now.
 #[derive(Clone, Copy, Default)]
 pub(super) struct KeptSlots {
     /// By runs of light jobs.
     pub taken: u32,
+    /// Among those, the ones whose runs wait for bytes. A heavy job that used one meanwhile might keep it for hours.
+    pub left: u32,
     pub vacant: u32,
     /// How many more are to be kept as soon as runs end.
     pub promised: u32,
@@ -26,12 +29,23 @@ impl KeptSlots {
         // The bank knows nothing of an abandoned run, and would take its slot for a vacant one.
         let taken = worker.tasks.keeper.running().saturating_sub(worker.tasks.abandoned());
         let taken = taken.min(asked).min(worker.begun());
-        let vacant = worker.all_slots().saturating_sub(worker.begun()).min(asked - taken);
-        KeptSlots { taken, vacant, promised: asked - taken - vacant }
+        let free = worker.all_slots().saturating_sub(worker.begun());
+        let is_light = |&at: &usize| {
+            worker.tasks.keeper.is_light(worker.tasks[at].call.label.job)
+                && worker.tasks[at].state != State::Abandoned
+        };
+        let left = (worker.waits.out().filter(is_light).count() as u32).min(taken).min(free);
+        let vacant = (free - left).min(asked - taken);
+        KeptSlots { taken, left, vacant, promised: asked - taken - vacant }
     }
 
     pub fn all(self) -> u32 {
         self.taken + self.vacant
+    }
+
+    /// How many only a light job's task could have now.
+    pub fn free(self) -> u32 {
+        self.left + self.vacant
     }
 }
 
@@ -110,7 +124,8 @@ fn are_stuck(worker: &Worker) -> bool {
 }
 
 fn is_all_kept(worker: &Worker) -> bool {
-    KeptSlots::of(worker).all() >= worker.all_slots().max(1)
+    let kept = KeptSlots::of(worker);
+    kept.all() + kept.left >= worker.all_slots().max(1)
 }
 
 fn free_for_light(worker: &Worker) -> usize {

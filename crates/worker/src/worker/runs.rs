@@ -60,7 +60,7 @@ impl Worker {
             return self.tasks.starting().start_large(now);
         }
         let Situation { width, running, free_slots, workers, .. } = self.situation();
-        let is_kept = reserve::startable(self) > 0 && KeptSlots::of(self).vacant > 0;
+        let is_kept = reserve::startable(self) > 0 && KeptSlots::of(self).free() > 0;
         let (policy, tasks, bank) = (&mut self.policy, &self.timing, &self.bank_stats);
         self.tasks.starting().start(
             |job, queue| {

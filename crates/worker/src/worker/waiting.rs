@@ -92,6 +92,11 @@ impl Waits {
         self.by_run.get(&at).is_some_and(|wait| !wait.is_seated)
     }
 
+    /// All those that do.
+    pub fn out(&self) -> impl Iterator<Item = usize> {
+        self.by_run.iter().filter(|(_, wait)| !wait.is_seated).map(|(&at, _)| at)
+    }
+
     pub fn add_sender(&mut self, run: &Run, ticket: Ticket, sends: Sends) {
         self.senders.push(Sender { at: run.0, ticket, sends, is_taken: false });
     }

@@ -5,36 +5,48 @@
 //!
 //! A task has its key for life. So however it comes back to a bank, it goes the same way again.
 
+mod other_banks;
 mod seats;
 
 use std::collections::BTreeMap;
 
 use allback_protocol::fleet::mix;
+use allback_protocol::membership::Removal;
 use allback_protocol::message::Lane;
 use allback_protocol::size::Class;
+use allback_protocol::standing::Sort;
 use allback_protocol::task::{Place, StickyKey};
 use allback_protocol::{BankId, JobId, WorkerId};
 use serde::{Deserialize, Serialize};
 
+use self::other_banks::OtherBanks;
 use self::seats::{Seats, admits};
 use super::channel::Item;
 use super::deferred::Budget;
+use super::directory::Directory;
+use super::holdings::Waiting;
 use super::identities::{Identities, Identity};
 use super::job_part::JobParts;
-use super::queues::banks_that_run;
 use super::ready_queue::ReadyQueue;
 use super::task::Task;
 use super::windows::Windows;
 use super::{Bank, census};
 
-/// Every entry looks for starved jobs at every worker, so only among so many owners, and so many jobs of each.
+/// Every entry looks for starved jobs at every worker, so only among so many owners at a time, and so many jobs of each.
 const LOOKS: usize = 4;
+/// A worker that has enough gets more only until it has sticky tasks of so many jobs. The others follow as those run out.
+const MAX_JOBS: usize = 64;
 
 /// The sticky tasks that wait at a bank, and the workers of their keys.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Sticky {
     seats: Seats,
+    #[serde(default)]
+    other_banks: OtherBanks,
     by_worker: BTreeMap<WorkerId, ReadyQueue>,
+    /// Large tasks wait apart, since they [take turns](super::large_turns) with those that are not sticky.
+    #[serde(default)]
+    large: BTreeMap<WorkerId, ReadyQueue>,
     /// Those that no worker can have for now.
     unseated: Option<ReadyQueue>,
     /// Those that must be placed anew. They may be millions, and move a part at a time.
@@ -50,11 +62,26 @@ impl Sticky {
     }
 
     pub fn staying(&self) -> impl Iterator<Item = ReadyQueue> {
-        self.by_worker.values().chain(self.embargoed.values()).copied().chain(self.unseated)
+        let seated = self.by_worker.values().chain(self.large.values());
+        seated.chain(self.embargoed.values()).copied().chain(self.unseated)
+    }
+
+    /// Those that are to move once another has. There may be one for each time that a worker has joined meanwhile.
+    pub fn yet_to_move(&self, parts: &JobParts) -> impl Iterator<Item = ReadyQueue> {
+        let now = ReadyQueue::next_to_empty(&self.moving, parts);
+        (0..).zip(&self.moving).filter(move |it| Some(it.0) != now).map(|it| *it.1)
+    }
+
+    pub fn has_large(&self) -> bool {
+        !self.large.is_empty()
+    }
+
+    pub fn large_for(&self, worker: WorkerId) -> Option<ReadyQueue> {
+        self.large.get(&worker).copied()
     }
 
     pub fn wait_for(&self, worker: WorkerId) -> bool {
-        self.by_worker.contains_key(&worker)
+        self.by_worker.contains_key(&worker) || self.large.contains_key(&worker)
     }
 
     pub fn is_moving(&self, queue: ReadyQueue) -> bool {
@@ -64,6 +91,20 @@ impl Sticky {
     /// There may be a worker now for the tasks that had none.
     pub fn reconsider(&mut self) {
         self.moving.extend(self.unseated.take());
+    }
+
+    /// A worker or a route has changed. The tasks that wait for keys which another bank gets must follow those.
+    pub fn rematch(&mut self, directory: &Directory, now_ms: u64) {
+        self.reconsider();
+        if self.other_banks.review(directory, now_ms) {
+            self.moving.extend(std::mem::take(&mut self.by_worker).into_values());
+            self.moving.extend(std::mem::take(&mut self.large).into_values());
+        }
+    }
+
+    /// When [`Sticky::rematch`] is due even so.
+    pub fn due_at_ms(&self) -> Option<u64> {
+        self.other_banks.due_at_ms()
     }
 
     /// Has the tasks placed whose job `is_embargoed` no more.
@@ -83,7 +124,17 @@ impl Sticky {
         })
     }
 
-    /// Gives each worker as many of its own as it wants.
+    /// Draws the consequences of who has joined, left or fallen sick, before any task is handed out.
+    pub fn review(&mut self, identities: &Identities, parts: &JobParts, now_ms: u64) {
+        self.welcome(identities, now_ms);
+        let must_move = |worker: &WorkerId, tasks: &mut ReadyQueue| {
+            let identity = identities.live.get(worker).filter(|it| !it.is_draining);
+            tasks.is_empty(parts) || identity.is_none_or(|it| is_barred_from(it, *tasks, parts))
+        };
+        self.moving.extend(self.large.extract_if(.., must_move).map(|(_, tasks)| tasks));
+    }
+
+    /// Gives each worker as many of its own small tasks as it wants, and moves those that it may no longer have.
     pub fn feed(
         &mut self,
         identities: &mut Identities,
@@ -91,10 +142,10 @@ impl Sticky {
         windows: &Windows,
         now_ms: u64,
     ) {
-        self.welcome(identities, now_ms);
         for (worker, tasks) in self.by_worker.clone() {
             let identity = identities.live.get_mut(&worker).filter(|it| !it.is_draining);
-            let stays = identity.is_some_and(|it| feed_one(it, tasks, parts, windows));
+            let stays = identity
+                .is_some_and(|it| self.feed_one((worker, it), tasks, parts, windows, now_ms));
             self.moving.extend((!stays).then_some(tasks));
             if !stays || tasks.is_empty(parts) {
                 self.by_worker.remove(&worker);
@@ -103,57 +154,79 @@ impl Sticky {
         self.moving.retain(|tasks| !tasks.is_empty(parts));
     }
 
+    /// Hands a task to the worker of its key. That keeps the key in use, however long its backlog lasts.
+    pub fn deliver(&mut self, (worker, to): (WorkerId, &mut Identity), task: Task, now_ms: u64) {
+        task.sticks_to().inspect(|&key| self.seats.note_use(key, worker, now_ms));
+        to.tasks.deliver(task, false);
+    }
+
     /// The tasks that wait for the keys which newcomers take must follow those.
     fn welcome(&mut self, identities: &Identities, now_ms: u64) {
         for giver in self.seats.welcome(identities, now_ms) {
             self.moving.extend(self.by_worker.remove(&giver));
+            self.moving.extend(self.large.remove(&giver));
         }
     }
-}
 
-/// Says no if the worker may no longer have one of the tasks.
-fn feed_one(
-    identity: &mut Identity,
-    tasks: ReadyQueue,
-    parts: &mut JobParts,
-    windows: &Windows,
-) -> bool {
-    // Its other tasks do not count. They can be shed, and may never run out.
-    while let Some(task) =
-        match identity.tasks.sticky().min(identity.load().tasks) < identity.demand.want {
-            true => tasks.pop_ready(parts, windows),
-            false => pop_for_starved_job(identity, tasks, parts, windows),
-        }
-    {
-        let is_admitted = admits(identity, &task);
-        let has_room = !task.is_large() || identity.prospect(&task).is_some();
-        if !(is_admitted
-            && has_room
-            && (is_starved(identity, task.job()) || identity.has_memory_for(&task, windows)))
+    /// Says no if one of the tasks must be placed anew.
+    fn feed_one(
+        &mut self,
+        (worker, identity): (WorkerId, &mut Identity),
+        tasks: ReadyQueue,
+        parts: &mut JobParts,
+        windows: &Windows,
+        now_ms: u64,
+    ) -> bool {
+        // Its other tasks do not count. They can be shed, and may never run out.
+        while let Some(task) =
+            match identity.tasks.sticky().min(identity.load().tasks) < identity.demand.want {
+                true => tasks.pop_ready(parts, windows),
+                false => pop_for_starved_job(identity, tasks, parts, windows),
+            }
         {
-            tasks.put_back(parts, task);
-            return is_admitted;
+            // An earlier release had large tasks wait here too.
+            let stays = admits(identity, &task) && !task.is_large();
+            let has_few = identity.tasks.sticky_counts().of(task.job())
+                < identity.demand.width.min(identity.demand.want) as usize;
+            if !stays || !has_few && !identity.has_memory_for(&task, windows) {
+                // At the back, so that it does not keep the other jobs from their few.
+                tasks.push(parts, task);
+                return stays;
+            }
+            self.deliver((worker, identity), task, now_ms);
         }
-        identity.tasks.deliver(task, false);
+        true
     }
-    true
 }
 
-/// A worker shares its slots only among the jobs that it has tasks of, and one job's sticky backlog there may last for
-/// hours. So however many it has, it gets one for each slot from any other job.
+/// Whether a worker has come to be sick for the next task of some job.
+fn is_barred_from(identity: &Identity, tasks: ReadyQueue, parts: &JobParts) -> bool {
+    identity.standing.barred().any(|barred| {
+        let is_barred = |job, task: &Waiting| Sort::of(job, task.kind) == barred;
+        tasks.jobs(parts).any(|(job, it)| it.example(|task| is_barred(job, task)) == Some(true))
+    })
+}
+
+/// A worker shares its time only among the jobs that have tasks waiting on it, and one job's sticky backlog there may
+/// last for hours. So however many it has, each other job gets enough to fill its slots and still have some waiting.
 fn pop_for_starved_job(
     identity: &Identity,
     tasks: ReadyQueue,
     parts: &mut JobParts,
     windows: &Windows,
 ) -> Option<Task> {
+    let (held, demand) = (identity.tasks.sticky_counts(), identity.demand);
+    let enough = demand.width.saturating_add(identity.summary.1.depth).min(demand.want) as usize;
+    let is_full = held.iter().nth(MAX_JOBS - 1).is_some();
     let next = tasks.by_owner(parts).take(LOOKS).flat_map(|jobs| jobs.take(LOOKS));
-    let starved = Vec::from_iter(next.filter(|&job| is_starved(identity, job)));
-    starved.into_iter().find_map(|job| tasks.pop_ready_of(parts, windows, job))
-}
-
-fn is_starved(identity: &Identity, job: JobId) -> bool {
-    identity.tasks.counts().of(job) < identity.demand.width.min(identity.demand.want) as usize
+    Vec::from_iter(next).into_iter().find_map(|job| {
+        let has = held.of(job);
+        if is_full && has == 0 {
+            return None;
+        }
+        tasks.end_turn(parts, job);
+        (has < enough).then(|| tasks.pop_ready_of(parts, windows, job))?
+    })
 }
 
 /// Has a task wait for the worker of its `key`. If it `was_sent`, every bank that ranks higher has been passed over.
@@ -167,16 +240,18 @@ pub(super) fn place(bank: &mut Bank, key: StickyKey, task: Task, was_sent: bool)
         (task.class(), |bank: BankId| mix(u64::from(key.0) << 16 | u64::from(bank.0)));
     // Banks do not know whose workers are sick or draining. Unless it only went down the ranks, it could go round.
     let may_rise = !was_sent || !queues.can_run(class);
-    let others = banks_that_run(directory, class).filter(|&it| may_rise || rank(it) < rank(*id));
-    let other = others.max_by_key(|&it| rank(it)).filter(|&it| directory.may_send(class, it));
-
     let sticky = &mut queues.sticky;
+    let others = sticky.other_banks.that_run(directory, class);
+    let other = others.filter(|&it| may_rise || rank(it) < rank(*id)).max_by_key(|&it| rank(it));
+    let other = other.filter(|_| directory.removal(*id) != Some(Removal::HandingOver));
+
     sticky.welcome(identities, clock.now_ms());
     let is_first = other.is_none_or(|it| rank(it) < rank(*id));
     let worker = is_first.then(|| sticky.seats.seat(key, &task, identities, clock.now_ms()));
-    let queue = match (worker.flatten(), other) {
+    let queue = match (worker.flatten(), other.filter(|&it| directory.may_send(class, it))) {
         (Some(worker), _) => {
-            sticky.by_worker.entry(worker).or_insert_with(|| ReadyQueue::new(parts))
+            let queues = if task.is_large() { &mut sticky.large } else { &mut sticky.by_worker };
+            queues.entry(worker).or_insert_with(|| ReadyQueue::new(parts))
         }
         (None, None) => sticky.unseated.get_or_insert_with(|| ReadyQueue::new(parts)),
         (None, Some(other)) => {

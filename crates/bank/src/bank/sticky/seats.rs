@@ -75,6 +75,11 @@ impl Seats {
         Some(worker)
     }
 
+    pub fn note_use(&mut self, key: StickyKey, worker: WorkerId, now_ms: u64) {
+        let seats = self.by_key.get_mut(&(key.0 as u16)).into_iter().flatten();
+        seats.filter(|seat| seat.worker == worker).for_each(|seat| seat.used_ms = now_ms);
+    }
+
     /// Gives the workers that have joined since the last call their share of the keys. Names those who gave any up.
     pub fn welcome(&mut self, identities: &Identities, now_ms: u64) -> BTreeSet<WorkerId> {
         let (live, mut givers) = (&identities.live, BTreeSet::new());
@@ -87,8 +92,15 @@ impl Seats {
         self.line.retain(|worker| live.contains_key(worker));
         takers.iter().for_each(|(worker, _)| self.line.push_front(**worker));
         takers.retain(|(_, it)| !it.standing.is_doubted());
+        // There are few classes, and may be tens of thousands of seats and hundreds of workers.
+        let mut heirs = BTreeMap::<_, VecDeque<_>>::new();
         self.by_key.retain(|_, seats| {
-            seats.retain(|seat| now_ms < seat.used_ms + KEPT_MS);
+            seats.retain(|seat| {
+                let able = || self.line.iter().copied().filter(|it| suits(&live[it], seat.class));
+                now_ms < seat.used_ms + KEPT_MS
+                    && (live.contains_key(&seat.worker)
+                        || !heirs.entry(seat.class).or_insert_with(|| able().collect()).is_empty())
+            });
             !seats.is_empty()
         });
 
@@ -100,7 +112,7 @@ impl Seats {
             let mut held = BTreeMap::<_, Vec<_>>::new();
             for seat in seats {
                 if !live.contains_key(&seat.worker) {
-                    let heir = next_in(&mut self.line, |it| suits(&live[it], seat.class));
+                    let heir = heirs.get_mut(&seat.class).and_then(|it| next_in(it, |_| true));
                     seat.worker = heir.unwrap_or(seat.worker);
                 }
                 held.entry(seat.worker).or_default().push(seat);
@@ -130,4 +142,47 @@ fn take_one(
     let giver = std::mem::replace(&mut seat.worker, taker);
     held.entry(taker).or_default().push(seat);
     Some(giver)
+}
+
+#[cfg(test)]
+mod tests {
+    use allback_protocol::BankId;
+    use allback_protocol::message::Profile;
+    use allback_protocol::task::Kind;
+
+    use super::*;
+
+    fn join(seats: &mut Seats, identities: &mut Identities, kind: Kind, now_ms: u64) -> WorkerId {
+        let id = WorkerId { bank: BankId::FIRST, serial: identities.joined() };
+        let (nonce, host, pid, disk, inbox, memory) = Default::default();
+        let types = [(kind, "task")].into_iter().collect();
+        let profile = Profile { nonce, host, pid, slots: 1, disk, inbox, types, memory };
+        identities.add(id, profile, Default::default());
+        seats.welcome(identities, now_ms);
+        id
+    }
+
+    fn task(born: WorkerId) -> Task {
+        Task::first(allback_credit::Ledger::new(born.bank, 64).open(), Kind(0), vec![], &[], born)
+    }
+
+    #[test]
+    fn no_later_join_looks_at_seats_that_have_found_no_heir() {
+        let (seats, identities) = &mut <(Seats, Identities)>::default();
+        let gone = join(seats, identities, Kind(0), 0);
+        (0..100).for_each(|key| _ = seats.seat(StickyKey(key), &task(gone), identities, 0));
+        assert_eq!(seats.by_key.len(), 100);
+        identities.remove(gone);
+        join(seats, identities, Kind(2), 0);
+        assert!(seats.by_key.is_empty());
+    }
+
+    #[test]
+    fn a_key_stays_for_as_long_as_its_backlog_runs() {
+        let (seats, identities) = &mut <(Seats, Identities)>::default();
+        let [task, _] = [(); 2].map(|()| task(join(seats, identities, Kind(0), 0)));
+        let home = seats.seat(StickyKey(0), &task, identities, 0).unwrap();
+        seats.note_use(StickyKey(0), home, KEPT_MS - 1);
+        assert_eq!(seats.seat(StickyKey(0), &task, identities, KEPT_MS), Some(home));
+    }
 }
