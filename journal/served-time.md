@@ -11,7 +11,9 @@ Jobs starved in plain use, in five ways, and no test noticed. The simulator chec
 | before | 18 of 100 |
 | with the reported causes removed | 13 of 600 |
 | and [runs out of turn](bugs/runs-out-of-turn-starved-their-owner.md), [former light jobs](bugs/former-light-jobs-took-every-slot.md), and the first mistake below | 2 of 700 |
-| and the second mistake, and no handing back while no slot is kept | NUMBER |
+| and the second mistake, and no handing back while no slot is kept | 2 of 2,000 |
+
+In one of those two, an owner's narrow tasks kept fitting, so it was never owed enough for its wide one to get in line. In the other, a worker with a sticky backlog was asked to shed for ever, and each time shed the few tasks of another job. Now the owner whose turn it is may put a task in line, and such a worker keeps one task of each job.
 
 It is a mode of its own, and no check in every seed, since a bound needs known task times and no faults.
 

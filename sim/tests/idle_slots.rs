@@ -115,3 +115,17 @@ fn no_drawn_fleet_leaves_a_task_beside_an_idle_slot() {
     assert!(failures.is_empty(), "{failures:?}");
     assert_eq!(report.seeds, 40);
 }
+
+#[test]
+fn a_task_that_keeps_erring_does_not_wait_for_good_for_a_busy_worker() {
+    let mut world =
+        start(&[(0, &[DEFAULT]), (0, &[DEFAULT])], Shape { slots: 1, ..Shape::default() });
+    let long = world.task([Step::Work(ms(100_000))]);
+    world.submit(Mission::new(long));
+    world.run(ms(1000));
+    let flaky = world.task([Step::ErrUntil(world.now() + ms(900))]);
+    world.submit(Mission::new(flaky));
+    world.run(ms(15_000));
+    assert!(world.is_done(flaky), "it has run on {:?}", world.machines_of(flaky));
+    world.settle();
+}

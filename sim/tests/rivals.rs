@@ -97,3 +97,11 @@ fn an_owners_wide_tasks_do_not_starve_its_small_ones() {
     let times = times(fleet(1, 4), &[wide, small(0), small(1), small(2)]);
     assert!(times[1] > 5.0, "{times:?}");
 }
+
+#[test]
+fn a_task_gets_in_line_though_its_owners_narrower_ones_keep_fitting() {
+    let (narrow, wide) = (&[Step::Slots(2)][..], &[Step::Slots(4)][..]);
+    let rivals = [(0, Backlog, narrow, 600), (0, Backlog, wide, 100), (1, Line, narrow, 60)];
+    let times = times(fleet(1, 4), &rivals);
+    assert!(times[1] > 2.0, "{times:?}");
+}

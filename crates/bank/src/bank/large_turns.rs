@@ -10,6 +10,7 @@ use std::collections::{BTreeSet, BinaryHeap};
 use std::time::Duration;
 
 use allback_protocol::fleet::mix;
+use allback_protocol::settings::OwnerKey;
 use allback_protocol::size::{Class, Needs};
 use allback_protocol::{JobId, WorkerId};
 use allback_sched::FairShare;
@@ -37,6 +38,7 @@ pub(super) struct LargeTurns {
 #[derive(Clone, Copy)]
 struct Rival {
     job: JobId,
+    owner: OwnerKey,
     queue: ReadyQueue,
     /// None if the tasks are sticky.
     class: Option<Class>,
@@ -94,7 +96,8 @@ fn rivals_in(bank: &Bank, queue: ReadyQueue, class: Option<Class>) -> impl Itera
     let owners = queue.by_owner(&bank.parts).take(RIVALS.0);
     let jobs = owners.flat_map(|jobs| jobs.filter(|&it| !bank.windows.is_shut(it)).take(RIVALS.1));
     jobs.filter_map(move |job| {
-        Some(Rival { job, queue, class, needs: queue.of(&bank.parts, job)?.example(Task::needs)? })
+        let needs = queue.of(&bank.parts, job)?.example(Task::needs)?;
+        Some(Rival { job, owner: bank.parts.stake(job).owner, queue, class, needs })
     })
 }
 
@@ -161,18 +164,32 @@ impl LargeTurns {
 
     /// Which of the `rivals` goes next, if the worker has room for any.
     fn choose(&mut self, rivals: &[Rival], identity: &Identity) -> Option<usize> {
-        let mut choose = |seated: &[_], suits: &dyn Fn(&Rival) -> bool| {
-            self.share.set_slots(seated);
-            let jobs = BTreeSet::from_iter(rivals.iter().filter(|it| suits(it)).map(|it| it.job));
-            let job = self.share.choose(jobs.into_iter())?;
-            rivals.iter().position(|it| it.job == job && suits(it))
-        };
-        // A task that gets in line keeps all others out. So it must be owed time, and not only have fewer slots just now.
+        let LargeTurns { share, seated, .. } = self;
         let prospect = |it: &Rival| identity.room_for(it.needs);
         let must_queue = |it: &Rival| prospect(it) == Some(Prospect::AfterLarge);
-        let most_owed = rivals.iter().any(must_queue).then(|| choose(&[], &|_| true)).flatten();
-        most_owed
-            .filter(|&nth| must_queue(&rivals[nth]))
-            .or_else(|| choose(&self.seated, &|it| prospect(it) > Some(Prospect::AfterLarge)))
+        // A task that gets in line keeps all others out. So it must be owed time, and not only have fewer slots just now.
+        let next_in_line = |share: &mut FairShare, among: &dyn Fn(&Rival) -> bool| {
+            let any = rivals.iter().any(|it| among(it) && must_queue(it));
+            any.then(|| pick(share, &[], rivals, among))?.filter(|&nth| must_queue(&rivals[nth]))
+        };
+        next_in_line(share, &|_| true).or_else(|| {
+            let fits =
+                pick(share, seated, rivals, &|it| prospect(it) > Some(Prospect::AfterLarge))?;
+            // An owner that keeps getting turns for tasks that fit may never be the one that is owed most.
+            next_in_line(share, &|it| it.owner == rivals[fits].owner).or(Some(fits))
+        })
     }
+}
+
+/// Whose turn it is `among` some of the `rivals`, if these jobs have so many `slots`.
+fn pick(
+    share: &mut FairShare,
+    slots: &[(JobId, u32)],
+    rivals: &[Rival],
+    among: &dyn Fn(&Rival) -> bool,
+) -> Option<usize> {
+    share.set_slots(slots);
+    let jobs = BTreeSet::from_iter(rivals.iter().filter(|it| among(it)).map(|it| it.job));
+    let job = share.choose(jobs.into_iter())?;
+    rivals.iter().position(|it| it.job == job && among(it))
 }

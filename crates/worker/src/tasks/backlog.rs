@@ -2,15 +2,28 @@
 
 use std::collections::BTreeMap;
 
+use allback_protocol::link::Time;
 use allback_protocol::opening::{Backlog, MAX_LISTED, Opening, Requirement};
 use allback_protocol::task::{Kind, Place};
 
 use super::{State, Tasks};
 
+/// A task that keeps failing waits so long for the worker that it was aimed at, and may then go to an idle slot. The
+/// run in its way may be waiting for it. A try there need not count, so this also bounds how many are made in vain.
+const AIMED_PATIENCE: Time = Time::from_secs(10);
+
 impl Tasks {
     /// How many tasks [`Tasks::backlogs`] looks at.
     pub fn len(&self) -> usize {
         self.held.len()
+    }
+
+    /// Lets go of the tasks that keep failing, and have waited here for too long.
+    pub fn loosen_aimed(&mut self, now: Time) {
+        let waiting = self.held.iter_mut().filter(|(_, task)| task.state == State::Waiting);
+        for failure in waiting.map(|(_, task)| &mut task.failure).filter(|it| it.keeps_failing) {
+            failure.may_move = now >= *failure.waits_since.get_or_insert(now) + AIMED_PATIENCE;
+        }
     }
 
     /// All that wait for a slot.
@@ -63,7 +76,7 @@ impl Tasks {
         let is_unsaved =
             || task.id.is_none() && self.tables.unsaved_tables.has_bulky(&task.call.tables);
         // A try counts only where its bank has aimed it, so a bad task that kept moving would never be given up.
-        let is_bound = task.is_sticky || task.failure.keeps_failing;
+        let is_bound = task.is_sticky || task.failure.keeps_failing && !task.failure.may_move;
         !is_bound && !self.reads_here(at) && !is_unsaved()
     }
 

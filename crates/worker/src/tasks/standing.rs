@@ -30,6 +30,9 @@ pub(crate) struct Failure {
     pub flushed_as: Option<u32>,
     pub puts_wait: bool,
     pub keeps_failing: bool,
+    /// If so: since when it has been seen to wait here, and whether that is long enough to go to an idle slot.
+    pub waits_since: Option<Time>,
+    pub may_move: bool,
     /// Whether its run was abandoned for being late.
     pub was_late: bool,
     /// Whether its whole job was dropped while it ran.
