@@ -31,6 +31,7 @@ mod node;
 mod program;
 mod replica;
 mod report;
+mod rivals;
 mod search;
 mod seeds;
 mod service;
@@ -50,6 +51,7 @@ pub use lulls::lulls;
 pub use network::Machine;
 pub use program::{Mission, POOL, Step, TaskNo};
 pub use report::Report;
+pub use rivals::{Rival, Supply, compete, rivals};
 pub use search::{GoalNo, Question, Search};
 pub use seeds::{Failure, run_seeds};
 pub use service::{Delays, Service, service};
@@ -78,3 +80,8 @@ fn pick<T: Copy>(rng: &mut fastrand::Rng, choices: &[T]) -> T {
 fn one_in(rng: &mut fastrand::Rng, times: u32) -> bool {
     rng.u32(..times) == 0
 }
+
+/// With the system's, a run takes a ninth longer.
+#[cfg(feature = "tikv-jemallocator")]
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;

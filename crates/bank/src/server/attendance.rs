@@ -52,6 +52,8 @@ pub(super) struct Attendance {
     pub silent_for: Duration,
     pub line: Option<WorkerLink>,
     pub usage: Usage,
+    /// Whether it has answered an operator's notice.
+    pub has_notice: bool,
     /// How many tasks it was asked to shed, and until when they are expected.
     pub shedding: (u32, Time),
     pub slots: SlotWatch,
@@ -93,6 +95,8 @@ pub(super) struct WorkerLink {
 pub(super) struct Keeping {
     /// A hash of the worker's types, once it has been needed.
     pub group: Option<u64>,
+    /// The group that it has joined for being alone in that.
+    pub wider_group: Option<u64>,
     pub order: Keep,
     pub kept: u32,
     /// Whether the worker has been given an order on this link.

@@ -62,10 +62,10 @@ impl Worker {
                 if self.session.has_inbox() {
                     self.borrower.handle_epoch(news.epoch);
                     self.tasks.renewer().set_epoch(self.borrower.epoch().unwrap_or_default());
-                    let newest = self.fleet.newest();
+                    let (newest, open) = (self.fleet.newest(), self.fleet.open_banks());
                     self.fleet.handle_news(news);
                     self.puts().review_allowance();
-                    if self.fleet.newest() > newest {
+                    if self.fleet.newest() > newest || self.fleet.open_banks() > open {
                         self.tasks.shedding().shed_sticky();
                     }
                 }
@@ -121,7 +121,10 @@ impl Worker {
             Some(FromBank::Guides(_, banks)) => self.events.push_back(Event::Guides(banks)),
             Some(FromBank::Move) => self.lifecycle.move_out(Stage::Draining),
             Some(FromBank::Stopped) => self.is_cluster_stopped = true,
-            Some(FromBank::Notice) => self.events.push_back(Event::Notice),
+            Some(FromBank::Notice) => {
+                self.session.send(&ToBank::Noticed, now);
+                self.events.push_back(Event::Notice);
+            }
             Some(FromBank::Rejoin) => self.lifecycle.dismiss(),
             Some(FromBank::MoveTo(bank)) => self.lifecycle.relocate(bank, now),
             Some(FromBank::Fenced) => {
