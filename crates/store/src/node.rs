@@ -48,6 +48,8 @@ pub(crate) struct StoreState {
     pub peers: Peers,
     pub turns: Turns,
     pub errands: errands::Turns,
+    /// Apart from those, since an upload keeps its turn for as long as its place takes, and a verdict waits for these.
+    pub vouchings: errands::Turns,
     pub uplink: Uplink,
     pub movers: Arc<Movers>,
     pub fetched_bytes: AtomicU64,

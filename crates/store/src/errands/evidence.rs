@@ -83,7 +83,7 @@ pub(crate) async fn vouch(
     digest: Digest,
 ) -> Result<Reply, Failure> {
     let folder = node.folder.as_ref().ok_or(Refusal::NoCopy)?;
-    let _turn = node.errands.0.acquire().await;
+    let _turn = node.vouchings.0.acquire().await;
     let look = async {
         if folder.clone().read(table).await?.manifest.digest(table) != digest {
             return Err(Refusal::NoCopy.into());
@@ -97,4 +97,22 @@ pub(crate) async fn vouch(
     }
     (node.homes.send)(table.home(), ToCatalog::Lost(folder.id, vec![table]));
     Err(Refusal::NoCopy.into())
+}
+
+#[tokio::test]
+async fn a_worker_answers_for_its_copies_while_errands_have_all_its_turns() {
+    use allback_protocol::{BankId, credential};
+
+    let dir = tempfile::tempdir().unwrap();
+    let cache_name = Some(format!("-{:x}", fastrand::u64(..)));
+    let options = crate::Options { dir: Some(dir.path().into()), cache_name, ..Default::default() };
+    let security = allback_net::Security::load(None, &[credential::Role::Worker]).unwrap();
+    let store = Store::start(options, security, crate::Role::Disk, Box::new(|_, _| {})).await;
+    let node = &store.as_ref().unwrap().node;
+    let _uploads = node.errands.0.acquire_many(super::ERRANDS_AT_ONCE as u32).await;
+    let likeness = allback_protocol::tables::Likeness::of([0; 32]);
+    let digest = Digest { len: 0, checksum: [0; 32], likeness };
+    let answer = vouch(node, TableId::new(BankId::FIRST, 0), digest);
+    let answer = tokio::time::timeout(std::time::Duration::from_secs(20), answer).await;
+    assert!(answer.expect("it has waited for a turn").is_err(), "it has no such copy");
 }
