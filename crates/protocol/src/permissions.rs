@@ -5,6 +5,7 @@ use crate::commit::{Commit, Request};
 use crate::credential::Role;
 use crate::limits::MAX_CALLER_MESSAGE_BYTES;
 use crate::message::{Caller, ToBank};
+use crate::resumption::Order;
 use crate::tables::ToCatalog;
 
 impl Role {
@@ -92,6 +93,8 @@ impl Role {
         match request {
             _ if self == Role::Watcher => false,
             Request::Remove(_) => self.may_remove(),
+            // Whoever waits for a protected job looks for its results' tables.
+            Request::Resume(Order::Confirm(_) | Order::Refute(..)) => true,
             Request::Submit { .. }
             | Request::Cancel(_)
             | Request::Retry(_)

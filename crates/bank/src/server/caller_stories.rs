@@ -131,6 +131,23 @@ pub(super) fn leader_with_a_task() -> Server {
 }
 
 #[test]
+fn a_worker_may_say_what_it_has_found_of_a_jobs_tables_but_may_not_send_that_back() {
+    use allback_protocol::commit::Refusal;
+    use allback_protocol::resumption::Order;
+
+    let (mut story, job) = (Story::new(), allback_protocol::JobId::new(BankId::FIRST, 1));
+    story.call(1, Role::Worker, Caller::Joining(worker(1)));
+    let orders = [Order::Confirm(job), Order::Refute(job, job), Order::Lost(job)];
+    let sent = story.commit(1, Role::Worker, 1, asking(orders.map(Request::Resume).into()));
+    let replies = sent.iter().find_map(|(_, it)| match it {
+        FromBank::Receipt { replies, .. } => Some(replies),
+        _ => None,
+    });
+    let is_barred = |it: &Reply| matches!(it, Reply::Refused(Refusal::NotAllowed(_)));
+    assert!(replies.unwrap().iter().map(is_barred).eq([false, false, true]));
+}
+
+#[test]
 fn a_leader_that_wakes_up_takes_no_word_of_copies_that_has_waited_for_it() {
     let mut story = Story::new();
     story.call(1, Role::Worker, Caller::Joining(worker(1)));
