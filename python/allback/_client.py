@@ -332,7 +332,7 @@ class Client(Tables):
         `program` is as in `Job.retry`. The job keeps the settings that are not named.
         """
         resume = partial(self.with_job_options(**options)._native.resume, os.fspath(place), name)
-        return Job(self, *self._with_program(program, resume))
+        return Job(self, *self._with_program(program, resume, may_repeat=True))
 
     def read_nested(self, table: TableRef) -> list[Nested]:
         """Reads a table and all that it contains: each table once, and the outermost first."""
@@ -410,6 +410,7 @@ class Client(Tables):
         release: int | None = None,
         is_for_a_running_job: bool = False,
         likeness: _pickling.Likeness | None = None,
+        on_ship: Callable[[bytes], None] = lambda digest: None,
     ) -> Callable[[], Call]:
         """Reads this process, which only the caller's thread sees as it is. Any may do the rest, which needs the cluster."""
         if isinstance(task, Foreign):
@@ -418,6 +419,7 @@ class Client(Tables):
         likeness = likeness or self._native.likeness
 
         def ship(program: _native.Program, digest: bytes, kind: tuple[str, str]) -> Call:
+            on_ship(digest)
             type, with_program = self._native.ship(program, digest, kind, list(tables))
             return type, arguments, with_program, task._options
 
@@ -428,7 +430,9 @@ class Client(Tables):
                 )
             arguments, tables = task.program._dumps((args, kwargs), likeness)
             arguments, read = OTHER_HASHES + arguments, task.program._gather
-            return lambda: ship(*read(self._data), (task.name, _program.ANY_SHAPE))
+            return lambda: ship(
+                *read(self._data, is_for_a_running_job), (task.name, _program.ANY_SHAPE)
+            )
         task, named = checked(task)._newest(), list[object]()
         _program.refuse_setup(task, is_for_a_running_job)
 
@@ -464,19 +468,26 @@ class Client(Tables):
 
         return check
 
-    def _with_program(self, first: Task[...] | None, use: Callable[[TableRef | None], T]) -> T:
-        """Ships the program of a `first` task anew, if there is one, and has its table used."""
+    def _with_program(
+        self,
+        first: Task[...] | None,
+        use: Callable[[TableRef | None, bytes | None], T],
+        may_repeat: bool = False,
+    ) -> T:
+        """Ships the program of a `first` task anew, if there is one, and has its table and its digest used."""
         if first is None:
-            return use(None)
+            return use(None, None)
         if not (
             isinstance(first, _program.FirstTask) or (self._ship and checked(first)._is_defined)
         ):
             raise AllbackError("only a client that ships its tasks can replace a job's program")
         while True:
             # A fence voids the program's table, which can be put anew.
-            table = self._gather(first, (), {}, is_for_a_running_job=True)()[2][-1]
+            digests = list[bytes]()
+            gather = partial(self._gather, may_repeat=may_repeat, on_ship=digests.append)
+            table = gather(first, (), {}, is_for_a_running_job=True)()[2][-1]
             with suppress(Fenced):
-                return use(table)
+                return use(table, digests[-1])
 
     def _choose(self, ship: bool | StrPath | None, data: StrPath | Sequence[StrPath]) -> None:
         self._ship = True if ship is None else ship
@@ -612,7 +623,7 @@ class Job:
         With its first task as `program`, your code and variables are first shipped anew, as `submit` would.
         Each task that starts from then on runs with those, unless its signature or version has changed.
         """
-        self._owner._with_program(program, partial(self._client.retry, self._job))
+        self._owner._with_program(program, lambda table, _: self._client.retry(self._job, table))
 
     def update(self, **settings: Unpack[JobUpdate]) -> None:
         """Changes its `weight` or its `deadline`, unless it has ended."""

@@ -160,7 +160,8 @@ def gather(
         digests = {key: it for key, it in earlier.digests.items() if key in digests}
     libraries = {name: _packages.digest(name) for name in imports.libraries}
     identity = [
-        program.digest(False),
+        # Any file that travels may be what was mended for a running job.
+        files if given is None else program.digest(False),
         sorted(digests.items()),
         libraries,
         *_repeats.outside(imports, words),

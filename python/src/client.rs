@@ -208,10 +208,11 @@ impl Client {
         place: OsString,
         name: Option<String>,
         program: Option<TableRef>,
+        digest: Option<[u8; 32]>,
     ) -> PyResult<(Job, String)> {
         self.call(py, move |client| {
             let program = program.map(|it| it.own().cloned()).transpose()?;
-            let job = client.resume_with(place, ResumeOptions { name, program })?;
+            let job = client.resume_as(place.into(), ResumeOptions { name, program }, digest)?;
             Ok((Job(job.id()), job.name().into()))
         })
     }

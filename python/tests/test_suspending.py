@@ -2,6 +2,8 @@
 
 import os
 import signal
+import subprocess
+import sys
 import threading
 import time
 
@@ -57,6 +59,39 @@ def test_a_suspended_job_is_not_taken_for_done_and_goes_on_in_another_cluster(tm
         assert (job.name, list(job.results())) == ("job", [190])
         assert list(cluster.resume(str(place), name="again", program=fan_out).results()) == [190]
         expect_no_tables(cluster)
+
+
+MENDS = """
+import sys, time, allback
+@allback.task
+def solve(cx):
+    answer = open("answer.txt").read()
+    return answer or time.sleep(0.02) or cx.spawn(solve)
+if __name__ == "__main__":
+    client = allback.Client(sys.argv[1])
+    program = solve if sys.argv[2] == "task" else allback.Program("mends.py").solve
+    if sys.argv[3] == "suspend":
+        client.submit("job", program)
+        client.suspend("job", "../copy")
+    else:
+        print(*client.resume("../copy", program=program).results())
+"""
+
+
+@pytest.mark.parametrize("form", ["task", "Program"])
+def test_a_resume_with_a_program_can_be_repeated_once_its_job_is_done(form, tmp_path_factory):
+    (folder := tmp_path_factory.mktemp("away") / "project").mkdir()
+    (folder / "mends.py").write_text(MENDS)
+    with allback.LocalCluster(1) as cluster:
+
+        def run(step, answer):
+            (folder / "answer.txt").write_text(answer)
+            words = [sys.executable, "mends.py", cluster.join, form, step]
+            return subprocess.run(words, cwd=folder, capture_output=True, text=True, check=False)
+
+        assert run("suspend", "").returncode == 0
+        assert [run("resume", "proved").stdout for _ in range(2)] == ["proved\n"] * 2
+        assert "resumed here before" in run("resume", "refuted").stderr
 
 
 @allback.task
