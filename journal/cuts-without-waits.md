@@ -41,4 +41,4 @@ The credit in understudies and pens is counted with the rest, so that witness st
 
 A bank has reported its part of a `suspend`, and loses the home. The home may have ended the job, and the copy may be running elsewhere. If the bank went on, it would confirm flushes that the copy lacks.
 It cannot tell this from a `suspend` that was killed, so it waits until the link is back or the home is written off. That is the blocking of any two-phase commit.
-A further round just before the end would shorten the window from the time of the whole copy to a round trip, but not close it. It was not built.
+A further round just before the end would shorten the window from the time of the whole copy to a round trip, but not close it. It was [built later](bugs/reported-part-waited-for-its-home.md), so only a bank that is cut off within that round trip waits.

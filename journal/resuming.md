@@ -56,7 +56,7 @@ The simulator now fails any run in which a task starts before its client has fin
 A resume deletes the suspended job of that name, with its results. It did so for any copy of the same search, so a script that still named an old backup silently went back in time.
 
 **A wrong guess: that only the copy which ended the job may replace it.** A job that goes on in another cluster and comes back has another copy, and the manual promises that this works. A chain of ancestors in each copy would be exact, but is a new format, and grows.
-Every copy already has its job's age, which runs on through all resumes. So the home notes the age in the last cut, and refuses a copy that is younger. A backup that was resumed elsewhere, and has since run for longer than the suspended job, passes: neither is the other's past.
+Every copy already has its job's age, which runs on through all resumes. So the home notes the age in the last cut, and refuses a copy that is younger. A backup that was resumed elsewhere, and has since run for longer than the suspended job, passed, though neither is the other's past. [It no longer does](bugs/old-backup-deleted-a-suspended-job.md).
 A job that an earlier release has suspended has no such note, and takes any copy as before. To refuse would keep its own copy out too.
 
 ## Nothing in a page is trusted

@@ -11,6 +11,6 @@ A part that it has not reported is spoiled first, so the home can never use it.
 
 Whether it had reported used to be read from the part's stage, which forgets that if the pages are dropped for a stop or a full disk. The client may have read them by then. So it is now a flag, which a state of an earlier release takes as "may have".
 
-**What is left.** A bank that has reported its part of a `suspend` waits for the home. [No timeout can be right there](../cuts-without-waits.md#the-wait-that-stays).
+**What is left.** A bank that has reported its part of a `suspend` waited for the home, and [still does once it is bound](reported-part-waited-for-its-home.md). [No timeout can be right there](../cuts-without-waits.md#the-wait-that-stays).
 
 **Test.** The story `a_job_goes_on_without_its_home_unless_that_may_have_ended_it`.

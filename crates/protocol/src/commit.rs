@@ -543,7 +543,7 @@ pub enum Refusal {
     HasEnded,
     /// Resuming it would delete the results of a job that has come further.
     #[error(
-        "this copy is older than the suspended job of that name: resume the job from the place that `status` names, \
+        "this copy lacks the latest work of the suspended job of that name: resume the job from the place that `status` names, \
          or first delete the job"
     )]
     OlderCopy,
@@ -553,6 +553,12 @@ pub enum Refusal {
     /// A job goes back only to a copy that was made of it while it was protected.
     #[error("that copy is not one of the backups of this job")]
     NotItsBackup,
+    /// Nor does it go back to work that a restore of its cluster has undone.
+    #[error(
+        "that copy is later than the backup from which this cluster was restored: bring the job's disks back, or cancel \
+         and delete it, and `resume` that copy"
+    )]
+    UndoneBackup,
     /// To a client that waits for the job, which has this id now. It looks for them, and asks again.
     #[error("the tables of the job's results have yet to be found")]
     Unconfirmed(JobId),

@@ -154,7 +154,12 @@ impl Identity {
             return true;
         }
         self.shared.checker().suspending(job);
-        let reply = self.order(job, Order::End { cut, place: "the diary".into() }).await;
+        let reply = loop {
+            match self.order(job, Order::End { cut, place: "the diary".into() }).await {
+                Some(Reply::Suspension(Progress::Cutting(_))) => self.sleep(ms(20)).await,
+                reply => break reply,
+            }
+        };
         // An earlier try may have replaced the job already.
         matches!(reply, Some(Reply::Suspension(Progress::Ended(Verdict::Suspended { .. }))))
             || self.shared.checker().was_deleted(job)
@@ -189,6 +194,7 @@ impl Identity {
             program: None,
             options: Default::default(),
             write_offs: *write_offs,
+            lacks_backup: false,
         });
         let (held, mut job) = (Vec::from_iter(tables.values().cloned()), None);
         if rewinds.is_none() {

@@ -93,6 +93,14 @@ impl Client {
         Client(self.0.clone(), self.1, self.2.clone(), Some(backups.into()))
     }
 
+    /// Whether this client has a place for backups, and that does not have this `copy`.
+    pub(super) fn place_lacks(&self, copy: u64) -> bool {
+        let find = async |to| Saved::open(&Storage::open(to).await.ok()?).await.ok();
+        self.3.as_ref().is_some_and(|backups| {
+            self.0.background.wait(find(backups.to.clone())).is_none_or(|it| it.id() != copy)
+        })
+    }
+
     /// Refuses this client's place for backups if it cannot be reached, or has anything of any job but that of this `name`.
     /// That job is looked up, unless its origin is `known`. A place that is only full may still serve for a rewind.
     pub(super) fn check_place(&self, name: &str, known: Option<Vec<u8>>) -> Result<(), Error> {

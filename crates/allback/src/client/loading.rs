@@ -1,15 +1,15 @@
 //! Hands the pages of a suspended job to the bank that is to be its home.
 
 use std::collections::HashMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use allback_protocol::commit::Request;
 use allback_protocol::message::{Answer, Query};
-use allback_protocol::resumption::{Head, Loader, MAX_PAGE_BYTES, Order, Progress};
+use allback_protocol::resumption::{GIVE_UP_MS, Head, Loader, MAX_PAGE_BYTES, Order, Progress};
 use allback_protocol::status::Verdict;
 use allback_protocol::suspension::records::{self, Page};
 use allback_protocol::tables::Likeness;
-use allback_protocol::{JobId, TableId, codec};
+use allback_protocol::{BankId, JobId, TableId, codec};
 use allback_worker::{Handle, Handles, Outcome};
 use tokio::task::JoinSet;
 
@@ -21,6 +21,8 @@ use crate::error::check_name;
 /// How long to wait for a home that is busy, at first and at most.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(200));
 const REMIND_EVERY: Duration = Duration::from_secs(2);
+/// The same while no page can be sent. That keeps the job from failing, and leaves gaps in which another call can replace it.
+const STALLED_REMIND_EVERY: Duration = Duration::from_millis(GIVE_UP_MS / 2);
 const CANCELLED: &str = "it was cancelled meanwhile";
 
 /// A job that is being resumed. If this is dropped, the job fails after a minute, unless another load replaces it.
@@ -48,7 +50,8 @@ impl<'a> Load<'a> {
         let (_, answer) = client.0.background.wait(client.0.banks.ask_any(Query::Membership))?;
         let Answer::Membership(membership) = answer else { return Err(Error::Protocol) };
         let write_offs = membership.write_offs();
-        let head = Head { copy, job, call: new_call()?, program, options, rewinds, write_offs };
+        let (call, lacks_backup) = (new_call()?, rewinds.is_none() && client.place_lacks(copy));
+        let head = Head { copy, job, call, program, options, rewinds, write_offs, lacks_backup };
         let (name, loader) = (head.job.name.clone(), Loader::new(head));
         let mut load = Load { client, name, loader, reminder: JoinSet::new() };
         load.catch_up(&Handles::new())?;
@@ -137,9 +140,9 @@ impl<'a> Load<'a> {
             if let Progress::Loading { job, .. } = progress
                 && self.reminder.is_empty()
             {
-                let client = &self.client.0;
-                self.reminder
-                    .spawn_on(remind(client.homes.clone(), job), &client.background.runtime);
+                let (client, own) = (&self.client.0, self.client.identity()?.id_if_joined());
+                let reminders = remind(client.homes.clone(), job, own.map(|it| it.bank));
+                self.reminder.spawn_on(reminders, &client.background.runtime);
             }
         }
         let (Some(Progress::Ended(_)), Some(job)) = (self.loader.progress(), self.job()) else {
@@ -162,10 +165,15 @@ fn remove(job: &Job) -> Result<Verdict, Error> {
     job.delete().map(|()| verdict)
 }
 
-async fn remind(homes: Homes, job: JobId) {
+/// Pages go by way of the client's `own` bank, and reminders do not.
+async fn remind(homes: Homes, job: JobId, own: Option<BankId>) {
+    let mut last = Instant::now();
     loop {
         tokio::time::sleep(REMIND_EVERY).await;
-        _ = homes.ask(Query::Request(Request::Resume(Order::Ask(job)).into())).await;
+        if own.is_none_or(|it| homes.hears(it)) || last.elapsed() >= STALLED_REMIND_EVERY {
+            last = Instant::now();
+            _ = homes.ask(Query::Request(Request::Resume(Order::Ask(job)).into())).await;
+        }
     }
 }
 

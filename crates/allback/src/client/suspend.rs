@@ -253,7 +253,7 @@ impl Attempt<'_> {
         if self.mode == Mode::KeepRunning {
             return Ok(JobCopy { place, bytes });
         }
-        self.order(Order::End { cut: cut.id, place: place.clone() }).await?;
+        self.end(&cut, &place).await?;
         let status = self.client.0.homes.ask(Query::Job { job: self.job, wait: true }).await;
         match status.and_then(super::one_job).map(|it| it.verdict) {
             // Whoever waited for the job may have deleted it already.
@@ -305,6 +305,20 @@ impl Attempt<'_> {
             }
             sleep(POLL).await;
         }
+    }
+
+    /// Has the job end for its copy. Every bank must first say that it has not gone on.
+    async fn end(&self, cut: &Cut, place: &str) -> Result<(), Error> {
+        let end = || self.order(Order::End { cut: cut.id, place: place.into() });
+        let mut warn_at = Instant::now() + WARN_EVERY;
+        while let Reply::Suspension(Progress::Cutting(banks)) = end().await? {
+            if let Some(bank) = banks.first().filter(|_| Instant::now() > warn_at) {
+                tracing::warn!("the copy is whole, but the job cannot end without bank {bank}");
+                warn_at = Instant::now() + WARN_EVERY;
+            }
+            sleep(POLL).await;
+        }
+        Ok(())
     }
 
     /// Writes all of a cut, and says how large the copy is.

@@ -36,6 +36,8 @@ use crate::Rules;
 /// About what a job takes before anything is added to it.
 /// The state has sums of this, so another number needs a [migration](super::portable).
 const JOB_BYTES: usize = 408;
+/// A job remembers only so many of the copies that it was resumed from.
+const MOST_RESUMPTIONS: usize = 16;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Jobs {
@@ -114,6 +116,9 @@ pub(crate) struct Job {
     /// How often it has gone back to a backup.
     #[serde(default)]
     rewinds: u64,
+    /// The ages of the last copies that it was resumed from, in order.
+    #[serde(default)]
+    resumed_at_ms: Vec<u64>,
 }
 
 /// The parts of a job that may be too large for one message.
@@ -233,6 +238,7 @@ impl Job {
             ref settings,
             ref protection,
             rewinds,
+            ref resumed_at_ms,
             // These have pages of their own, or follow from the rest.
             outputs: _,
             offers: _,
@@ -276,6 +282,8 @@ impl Job {
             rewinds,
             era: protection.as_ref().map(|it| it.era),
             amendments: protection.as_ref().map(|it| it.amendments).unwrap_or_default(),
+            serial: None,
+            resumed_at_ms: resumed_at_ms.clone(),
         }
     }
 
@@ -300,11 +308,16 @@ impl Job {
 
     /// Whether a `copy` may take the place of this job, which is suspended, and so delete its results.
     ///
-    /// The copy that ended it may, and so may any that was made of that one's job in another cluster. Neither is younger.
+    /// The copy that ended it may, and so may any that was made of that one's job in another cluster. Neither is younger,
+    /// and the second was resumed at this one's age, unless it remembers nothing from so long ago.
     pub(super) fn check_successor(&self, copy: &records::Job) -> Result<(), Refusal> {
+        let (end_ms, starts_ms) = (self.copied_at_age_ms, &copy.resumed_at_ms);
+        let has_forked = copy.age_ms != end_ms
+            && starts_ms.first().is_some_and(|&first_ms| first_ms < end_ms)
+            && !starts_ms.contains(&end_ms);
         match copy.first_task.call == self.origin() {
             false => Err(Refusal::NameTaken),
-            true if copy.age_ms < self.copied_at_age_ms => Err(Refusal::OlderCopy),
+            true if copy.age_ms < end_ms || has_forked => Err(Refusal::OlderCopy),
             true => Ok(()),
         }
     }
@@ -554,6 +567,11 @@ impl Jobs {
         self.by_id.entry(id).and_modify(|job| job.copied_at_age_ms = age_ms);
     }
 
+    pub(super) fn set_resumptions(&mut self, id: JobId, ages_ms: &[u64]) {
+        let last = &ages_ms[ages_ms.len().saturating_sub(MOST_RESUMPTIONS)..];
+        self.by_id.entry(id).and_modify(|job| job.resumed_at_ms = last.into());
+    }
+
     pub(super) fn resumed_mut(&mut self, id: JobId) -> Option<&mut Option<Resumed>> {
         self.by_id.get_mut(&id).map(|job| &mut job.resumed)
     }
@@ -594,6 +612,7 @@ impl Jobs {
             copied_at_age_ms: 0,
             protection: None,
             rewinds: 0,
+            resumed_at_ms: Vec::new(),
         };
         self.bytes += job.bytes();
         self.running += 1;

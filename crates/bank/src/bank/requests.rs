@@ -326,7 +326,7 @@ impl Bank {
         self.jobs.start_clock(id, self.clock.now_ms(), 0);
         if options.is_protected {
             rewind::protect(self, id)?;
-            self.loads.hold(id, self.clock.now_ms());
+            rewind::await_first_backup(self, id);
         }
         self.totals.tasks_logged += 1;
         self.place_here(Place::Anywhere, task);

@@ -210,6 +210,22 @@ fn a_resume_outlasts_a_long_outage_of_its_clients_bank() {
 }
 
 #[test]
+fn a_call_that_has_lost_its_own_bank_leaves_its_job_to_another() {
+    let turn = Turn::take();
+    let (up, client, old, own) = suspend_many_pages(&turn);
+    let _stalled = Process::capture(up.command("resume").arg(turn.path("copy")));
+    eventually("it has begun", || client.job(old.name()).unwrap().id() != old.id());
+    signal(up.pids("bank")[usize::from(own.0)], libc::SIGSTOP);
+    let (first, place) = (client.job(old.name()).unwrap(), turn.path("copy"));
+    let other = client.clone();
+    std::thread::spawn(move || other.resume(place));
+    within(60, "the second call ends the first one's job", || {
+        first.status().is_err() || first.status().is_ok_and(|it| it.verdict.is_some())
+    });
+    signal(up.pids("bank")[usize::from(own.0)], libc::SIGCONT);
+}
+
+#[test]
 fn a_resume_that_is_fenced_starts_over_unless_its_job_was_cancelled() {
     for cancels in [false, true] {
         let turn = Turn::take();

@@ -75,6 +75,9 @@ pub struct Head {
     /// Those before the import of its tables began. Any later one may have taken some of them.
     #[serde(default)]
     pub write_offs: WriteOffs,
+    /// Whether it is to be protected at a place that lacks this copy. It then waits for its first backup, like a new job.
+    #[serde(default)]
+    pub lacks_backup: bool,
 }
 
 /// A page on its way to its job's home.

@@ -46,7 +46,7 @@ pub enum Order {
     /// Keeps a cut that is whole for another [`LEASE`].
     Renew(CutId),
     /// Ends the job with the verdict `suspended`. The reply is [`Progress::Ended`], with another verdict if the job has
-    /// ended otherwise. The cut must be one of [`Mode::Stop`].
+    /// ended otherwise. It is [`Progress::Cutting`] until every bank has agreed. The cut must be one of [`Mode::Stop`].
     End {
         /// The cut that has been copied.
         cut: CutId,

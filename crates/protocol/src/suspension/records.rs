@@ -82,6 +82,21 @@ pub struct Job {
     /// What it had had of those, if it was protected.
     #[serde(default)]
     pub amendments: Amendments,
+    /// Which of its cuts this is, if it was protected.
+    #[serde(default)]
+    pub serial: Option<CutSerial>,
+    /// The ages of the last copies that it was resumed from, in order.
+    #[serde(default)]
+    pub resumed_at_ms: Vec<u64>,
+}
+
+/// A restored cluster has another id, so this tells whether a cut is of a history that a restore has undone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CutSerial {
+    /// The id of the cluster that took it.
+    pub cluster: u64,
+    /// How many the job had had under that id, with this one.
+    pub number: u64,
 }
 
 /// How often users have changed a protected job. One that goes back is given again what its backup lacks.

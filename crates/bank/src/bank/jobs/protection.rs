@@ -6,8 +6,8 @@ use allback_credit::Share;
 use allback_protocol::goal::GoalKey;
 use allback_protocol::membership::WriteOffs;
 use allback_protocol::status::{self, EventKind, Verdict};
-use allback_protocol::suspension::records;
-use allback_protocol::{JobId, TableId, codec};
+use allback_protocol::suspension::records::{self, CutSerial};
+use allback_protocol::{ClusterId, JobId, TableId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::{Job, Jobs, Phase};
@@ -38,6 +38,9 @@ pub(in crate::bank) struct Protection {
     /// The job that has taken its place. That may be deleted before this account has closed.
     #[serde(default)]
     pub successor: Option<JobId>,
+    /// How many cuts it has had under each id of its cluster. Only a restore adds another.
+    #[serde(default)]
+    pub cuts: BTreeMap<u64, u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,7 +81,19 @@ impl Protection {
             began_in: home.directory.membership().write_offs(),
             amendments: Default::default(),
             successor: None,
+            cuts: BTreeMap::new(),
         }
+    }
+
+    pub fn count_cut(&mut self, ClusterId(cluster): ClusterId) -> CutSerial {
+        let number = self.cuts.entry(cluster).or_default();
+        *number += 1;
+        CutSerial { cluster, number: *number }
+    }
+
+    /// Whether a restore has undone that cut. One of the present `cluster` may be later than a stand-in has heard.
+    pub fn has_undone(&self, cut: CutSerial, cluster: Option<ClusterId>) -> bool {
+        cluster != Some(ClusterId(cut.cluster)) && self.cuts.get(&cut.cluster) < Some(&cut.number)
     }
 
     pub(super) fn status(&self) -> status::Protection {

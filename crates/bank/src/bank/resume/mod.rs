@@ -198,6 +198,7 @@ pub(super) fn serve(
                 bank.delete(replaced).expect("it had its verdict when the load began");
             }
             understudy::take_over(bank, job);
+            rewind::await_first_backup(bank, job);
             Ok(())
         }),
     }
@@ -265,7 +266,7 @@ pub(super) fn release(bank: &mut Bank, budget: &mut Budget) {
 }
 
 fn look(bank: &Bank, head: &Head) -> Result<Progress, Refusal> {
-    let Head { copy, job: record, call, program, options, rewinds, write_offs: _ } = head;
+    let Head { copy, job: record, call, program, options, rewinds, .. } = head;
     if let Some(old) = *rewinds {
         return understudy::look(bank, old, head);
     }
@@ -340,6 +341,8 @@ fn begin(bank: &mut Bank, head: Head) -> Result<Progress, Refusal> {
     counters.iter().for_each(|(name, &counter)| report.counters.count(name, counter));
     bank.jobs.open(job, name, first, settings, record.submitted_unix_ms);
     bank.jobs.set_rewinds(job, record.rewinds);
+    record.resumed_at_ms.extend(rewinds.is_none().then_some(record.age_ms));
+    bank.jobs.set_resumptions(job, &record.resumed_at_ms);
     match rewinds {
         Some(leading) => understudy::cast(bank, job, leading, protection),
         None if options.is_protected => bank.jobs.protect(job, protection),

@@ -252,6 +252,7 @@ fn head(pages: &[Page]) -> Head {
         options: Default::default(),
         rewinds: None,
         write_offs: Default::default(),
+        lacks_backup: false,
     }
 }
 
@@ -306,6 +307,8 @@ fn copy(table: TableId) -> Vec<Page> {
         rewinds: 0,
         era: None,
         amendments: Default::default(),
+        serial: None,
+        resumed_at_ms: Vec::new(),
         name: "job".into(),
         first_task: FirstTask { type_name, kind: KIND, payload, likeness, call: Some(77) },
         keeps_lemmas: true,
@@ -707,6 +710,52 @@ fn a_copy_from_before_a_suspension_does_not_replace_it_but_one_from_after_it_doe
         let new = cluster.resume(&of_age(501));
         assert!(!cluster.banks[0].jobs.contains(old));
         cluster.expect_the_answer(new);
+    }
+}
+
+#[test]
+fn an_older_backup_does_not_replace_a_suspended_job_however_long_it_has_run_since() {
+    let of_age = |table, age_ms, resumed_at_ms| {
+        let mut pages = copy(table);
+        let Page::Job(record) = &mut pages[0] else { panic!("the job comes first") };
+        (record.age_ms, record.resumed_at_ms) = (age_ms, resumed_at_ms);
+        pages
+    };
+    // The last has been through a release that kept no such list.
+    let cases = [(&[300][..], false), (&[0, 300, 700], false), (&[0, 500], true), (&[700], true)];
+    for (starts_ms, may_replace) in cases {
+        let mut elsewhere = Cluster::new(1);
+        let (table, (&last_ms, earlier_ms)) = (elsewhere.table(), starts_ms.split_last().unwrap());
+        let fork = elsewhere.resume(&of_age(table, last_ms, earlier_ms.into()));
+        let resumed_at_ms = elsewhere.banks[0].jobs.get(fork).unwrap().record(0).resumed_at_ms;
+
+        let mut cluster = Cluster::new(1);
+        let table = cluster.table();
+        let old = cluster.resume(&of_age(table, 0, vec![]));
+        cluster.banks[0].jobs.note_copy(old, 500);
+        cluster.banks[0].end_early(old, Verdict::Suspended { place: "there".into() });
+        cluster.settle();
+        let reply = cluster.order(Order::Look(head(&of_age(table, 900, resumed_at_ms)).into()));
+        assert_eq!(reply != Reply::Refused(Refusal::OlderCopy), may_replace, "{starts_ms:?}");
+    }
+}
+
+#[test]
+fn a_job_that_is_resumed_with_another_place_for_backups_starts_only_once_that_has_one() {
+    for lacks_backup in [true, false] {
+        let mut cluster = Cluster::new(3);
+        let pages = copy(cluster.table());
+        let mut head = Head { lacks_backup, ..head(&pages) };
+        head.options.is_protected = true;
+        let mut loader = cluster.load(head, &pages);
+        loader.finish().unwrap();
+        cluster.drive(&mut loader);
+        let Some(Progress::Whole(job)) = loader.progress() else { panic!("it is not whole") };
+        let protection = cluster.banks[0].jobs.get(job).unwrap().protection().unwrap().clone();
+        assert_eq!((cluster.ran.is_empty(), protection.has_backup), (lacks_backup, !lacks_backup));
+        cluster.order(Order::BackedUp(job, protection.era));
+        cluster.settle();
+        assert!(!cluster.ran.is_empty());
     }
 }
 

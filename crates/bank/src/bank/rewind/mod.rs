@@ -58,10 +58,17 @@ pub(super) fn protect(bank: &mut Bank, id: JobId) -> Result<Progress, Refusal> {
 pub(super) fn protection_of_copy(bank: &Bank, id: JobId, head: &Head) -> Protection {
     Protection {
         first_copy: Some(head.copy),
-        has_backup: true,
+        has_backup: !head.lacks_backup,
         began_in: head.write_offs,
         amendments: head.job.amendments,
         ..Protection::new(id, bank)
+    }
+}
+
+/// A job that has just become whole starts only once it could go back, if it is protected.
+pub(super) fn await_first_backup(bank: &mut Bank, id: JobId) {
+    if bank.jobs.get(id).is_some_and(|it| it.may_rewind() && !it.can_go_back()) {
+        bank.loads.hold(id, bank.clock.now_ms());
     }
 }
 

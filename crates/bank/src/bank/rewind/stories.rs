@@ -11,7 +11,7 @@ use allback_protocol::suspension::records::Page;
 use allback_protocol::suspension::{self, Mode, Progress};
 use allback_protocol::tables::DiskId;
 use allback_protocol::task::{Kind, Output};
-use allback_protocol::{BankId, TableId, codec};
+use allback_protocol::{BankId, ClusterId, TableId, codec};
 
 use super::confirmation;
 use crate::bank::escrows::stories::cast::{Run, Story, at};
@@ -81,11 +81,9 @@ impl Story {
         self.try_to_back_up().unwrap()
     }
 
-    /// Goes back, and does something once the import has begun, and once the understudy has all its pages.
-    /// Every table of the backup is imported as the same new one, which this gives.
-    fn rewind_with(&mut self, backup: &[Page], meanwhile: [&dyn Fn(&mut Story); 2]) -> TableId {
+    fn head_of(&self, backup: &[Page]) -> Head {
         let Page::Job(job) = &backup[0] else { panic!("the job comes first") };
-        let mut loader = Loader::new(Head {
+        Head {
             copy: 1,
             job: (**job).clone(),
             call: 1,
@@ -93,7 +91,18 @@ impl Story {
             options: Default::default(),
             rewinds: Some(self.job),
             write_offs: self.banks[0].directory.membership().write_offs(),
-        });
+            lacks_backup: false,
+        }
+    }
+
+    fn name_cluster(&mut self, id: u64) {
+        self.banks.iter_mut().for_each(|bank| bank.cluster = Some(ClusterId(id)));
+    }
+
+    /// Goes back, and does something once the import has begun, and once the understudy has all its pages.
+    /// Every table of the backup is imported as the same new one, which this gives.
+    fn rewind_with(&mut self, backup: &[Page], meanwhile: [&dyn Fn(&mut Story); 2]) -> TableId {
+        let mut loader = Loader::new(self.head_of(backup));
         let catch_up = |story: &mut Story, loader: &mut Loader| {
             while let Some(request) = loader.request() {
                 match story.ask_home(request) {
@@ -481,4 +490,30 @@ fn a_backup_does_not_wait_for_a_table_that_cannot_be_saved() {
         _ => Vec::new(),
     });
     assert!(tasks.map(|it| it.payload).eq([b"a"]));
+}
+
+#[test]
+fn a_restored_job_goes_back_to_no_backup_that_the_restore_has_undone() {
+    for case in 0..4 {
+        let (is_backed_up_again, loses_home) = (case % 2 == 1, case >= 2);
+        let [(mut story, earlier), (mut undone, _)] = [(); 2].map(|()| {
+            let mut story = Story::protected(|_| {});
+            story.name_cluster(2);
+            let backup = story.back_up();
+            (story, backup)
+        });
+        let later = undone.back_up();
+        story.name_cluster(4);
+        let own = is_backed_up_again.then(|| story.back_up());
+        if loses_home {
+            story.lose_home();
+        }
+        let mut look = |backup: &[Page]| {
+            story.ask_home(Request::Resume(resumption::Order::Look(story.head_of(backup).into())))
+        };
+        assert_eq!(look(&later), Reply::Refused(Refusal::UndoneBackup), "case {case}");
+        for backup in own.iter().chain([&earlier]) {
+            assert_eq!(look(backup), Reply::Resumption(resumption::Progress::Absent));
+        }
+    }
 }

@@ -20,8 +20,13 @@ pub(in crate::bank) fn look(bank: &Bank, old: JobId, head: &Head) -> Result<Prog
     } else if job.name() != head.job.name || !job.has_backup(head.copy, &head.job) {
         return Err(Refusal::NotItsBackup);
     }
-    let understudy = job.protection().and_then(|it| it.understudy);
-    Ok(understudy
+    let protection = job.protection().expect("it may rewind");
+    let is_undone = head.job.serial.is_some_and(|it| protection.has_undone(it, bank.cluster));
+    if is_undone && protection.first_copy != Some(head.copy) {
+        return Err(Refusal::UndoneBackup);
+    }
+    Ok(protection
+        .understudy
         .map_or(Progress::Absent, |it| bank.loads.turn(it, head.call, bank.clock.now_ms())))
 }
 

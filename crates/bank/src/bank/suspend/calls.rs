@@ -45,6 +45,9 @@ pub(super) struct Call {
     flaws: u32,
     /// When the grace of its first cut ended, or its last whole one was spoiled.
     frozen_ms: u64,
+    /// The other banks that are not bound yet, once the client has asked to end the job.
+    #[serde(default)]
+    unbound: Option<BTreeSet<BankId>>,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -83,6 +86,10 @@ pub(in crate::bank) fn obey(bank: &mut Bank, job: JobId, order: Order) -> Result
             // One that has gone on since its cut may have results that its copy lacks.
             let has_stood = |call: &&mut Call| call.terms.mode != Mode::KeepRunning;
             known.filter(has_stood).filter(|call| is_whole(call, cut)).ok_or(Refusal::CutGone)?;
+            let unbound = bind(bank, job, ends_ms);
+            if !unbound.is_empty() {
+                return Ok(Reply::Suspension(Progress::Cutting(unbound)));
+            }
             shorten(&mut place);
             let verdict = Verdict::Suspended { place };
             // Each bank hears of this before it ends the pause, so no task starts in between.
@@ -106,6 +113,21 @@ pub(in crate::bank) fn obey(bank: &mut Bank, job: JobId, order: Order) -> Result
         },
     };
     Ok(Reply::Suspension(progress))
+}
+
+/// Has every other bank bound to a whole cut, and says which are not yet.
+fn bind(bank: &mut Bank, job: JobId, ends_ms: u64) -> Vec<BankId> {
+    let mut call = bank.suspensions.calls.remove(&job).expect("it is whole");
+    call.ends_ms = ends_ms;
+    let unbound = call.unbound.get_or_insert_with(|| {
+        let others =
+            BTreeSet::from_iter(call.terms.banks.iter().copied().filter(|&it| it != bank.id));
+        others.iter().for_each(|&to| send(bank, to, Lane::Credit, call.cut, Message::Bind));
+        others
+    });
+    let unbound = Vec::from_iter(unbound.iter().copied());
+    bank.suspensions.calls.insert(job, call);
+    unbound
 }
 
 /// A user has changed the job. It must not end with a cut that lacks the change, and a part that is copied sees no stir.
@@ -160,12 +182,23 @@ impl Call {
     fn begin(bank: &mut Bank, job: JobId, call: u64, ends_ms: u64, terms: Terms) -> Call {
         let cut = CutId { job, home: bank.id, serial: bank.suspensions.called };
         bank.suspensions.called += 1;
-        let (awaited, (parts, credit, flaws)) =
+        let (awaited, (parts, credit, flaws, unbound)) =
             (terms.banks.iter().copied().collect(), Default::default());
         let stage = Stage::Resting;
         let frozen_ms = bank.clock.now_ms() + terms.grace_ms();
-        let call =
-            Call { call, ends_ms, cut, terms, stage, awaited, parts, credit, flaws, frozen_ms };
+        let call = Call {
+            call,
+            ends_ms,
+            cut,
+            terms,
+            stage,
+            awaited,
+            parts,
+            credit,
+            flaws,
+            frozen_ms,
+            unbound,
+        };
         call.tell_all(bank, || Message::Begin(call.terms.clone()));
         call
     }
@@ -187,6 +220,7 @@ impl Call {
     fn hear(&mut self, bank: &mut Bank, from: BankId, message: Message) {
         match message {
             Message::Spoiled(why) => return self.try_again(bank, why),
+            Message::Bound => return self.unbound.iter_mut().for_each(|it| _ = it.remove(&from)),
             Message::Copied(part, credit) => {
                 self.parts.insert(self.parts.partition_point(|it| it.bank < from), part);
                 self.credit.merge(credit);

@@ -16,6 +16,9 @@
 //! No cut waits for a save. It takes an open [escrow](super::escrows) as if that were void: it has the understudy, and none of the
 //! members. The escrow itself goes on, but does not become firm while its job is frozen.
 //!
+//! A bank that loses the job's home while the client writes the copy lets the job go on. So the home ends that only once
+//! each has promised not to: it is then **bound**.
+//!
 //! A worker that is late to hear of the pause may still commit after that. It confirms nothing to its runs until the
 //! pause is over, and by then it has heard if the job has ended.
 //!
@@ -86,6 +89,10 @@ pub(super) enum Message {
     GoOn,
     /// From the home: end the pause, and drop the part.
     Drop,
+    /// From the home: the copy is at its place, so keep the pause until you hear, whatever happens to the link.
+    Bind,
+    /// To the home: it may end the job.
+    Bound,
 }
 
 /// Why a cut has come to nothing.
@@ -224,7 +231,7 @@ pub(super) fn note_arrival(bank: &mut Bank, item: &Item) {
 
 pub(super) fn handle(bank: &mut Bank, from: BankId, cut: CutId, message: Message) {
     match message {
-        Message::AtRest | Message::Copied(..) | Message::Spoiled(_) => {
+        Message::AtRest | Message::Copied(..) | Message::Spoiled(_) | Message::Bound => {
             calls::handle(bank, from, cut, message)
         }
         message => part::handle(bank, cut, message),

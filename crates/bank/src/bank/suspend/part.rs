@@ -7,7 +7,7 @@ use allback_credit::Share;
 use allback_protocol::membership::Removal;
 use allback_protocol::message::Lane;
 use allback_protocol::suspension::records::Page;
-use allback_protocol::suspension::{CutId, CutPart, Mode};
+use allback_protocol::suspension::{CutId, CutPart, LEASE, Mode};
 use allback_protocol::window::Pause;
 use allback_protocol::{AccountId, BankId, EscrowId, ScopeId, TableId, codec};
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,12 @@ pub(super) struct Part {
     /// Whether it has yet to say that it is [copied](Message::Copied). Its stage forgets that if it is spoiled later.
     #[serde(default)]
     is_unreported: bool,
+    /// Whether it would still go on without its home. One that an earlier release has stored does not, once reported.
+    #[serde(default)]
+    is_unbound: bool,
+    /// When it does, unless the home is heard again by then.
+    #[serde(default)]
+    lapses_ms: Option<u64>,
     witness: Witness,
     /// How many [markers](Message::Marker) have come.
     markers: usize,
@@ -96,10 +102,22 @@ impl Part {
     fn begin(bank: &mut Bank, cut: CutId, terms: Terms, old: Option<Part>) -> Part {
         let (now_ms, begun) = (bank.clock.now_ms(), old.as_ref().and_then(|it| it.grace_ends_ms));
         old.into_iter().for_each(|old| old.end(bank));
-        let (witness, markers, pages, tables) = Default::default();
+        let (witness, markers, pages, tables, lapses_ms) = Default::default();
         let grace_ends_ms = begun.or(Some(now_ms + terms.grace_ms()));
-        let (stage, is_unreported) = (Stage::Settling(now_ms), true);
-        Part { cut, terms, grace_ends_ms, stage, is_unreported, witness, markers, pages, tables }
+        let (stage, is_unreported, is_unbound) = (Stage::Settling(now_ms), true, true);
+        Part {
+            cut,
+            terms,
+            grace_ends_ms,
+            stage,
+            is_unreported,
+            is_unbound,
+            lapses_ms,
+            witness,
+            markers,
+            pages,
+            tables,
+        }
     }
 
     pub fn pause(&self, now_ms: u64) -> Option<Pause> {
@@ -110,7 +128,7 @@ impl Part {
         match self.stage {
             Stage::Settling(at_ms) => Some(at_ms),
             Stage::Spoiled(Some(_)) => Some(0),
-            _ => None,
+            _ => self.lapses_ms,
         }
     }
 
@@ -144,7 +162,17 @@ impl Part {
 
     pub fn tend(&mut self, bank: &mut Bank) {
         let (job, now_ms) = (self.cut.job, bank.clock.now_ms());
-        if bank.directory.is_away(self.cut.home) && !self.may_end_its_job() {
+        let is_alone = bank.directory.is_away(self.cut.home);
+        // A short outage must not cost the client a copy that it has half written.
+        let waits = is_alone && self.may_end_its_job() && self.is_unbound;
+        let lapses_ms = self.lapses_ms.take().unwrap_or(now_ms + LEASE.as_millis() as u64);
+        if waits && now_ms < lapses_ms {
+            self.lapses_ms = Some(lapses_ms);
+        } else if waits {
+            self.is_unreported = true;
+            self.spoil(Spoiled::CutOff);
+        }
+        if is_alone && !self.may_end_its_job() {
             self.go_on(bank);
         }
         match self.stage {
@@ -198,6 +226,10 @@ impl Part {
             (Message::GoOn, _) => self.go_on(bank),
             (_, Stage::Spoiled(_) | Stage::Overtaken) => {}
             (Message::Copy, _) => self.stage = Stage::Copying(Cursor::Job),
+            (Message::Bind, Stage::Copied) => {
+                self.is_unbound = false;
+                self.tell_home(bank, Message::Bound);
+            }
             (Message::Marker, _) => self.markers += 1,
             (Message::Named { tables, scopes }, _) => self.vouch_for(bank, tables, &scopes),
             _ => {}
@@ -228,8 +260,10 @@ impl Part {
     }
 
     fn keep_page(&mut self, bank: &mut Bank, mut page: Page) {
-        if let Page::Job(record) = &page {
+        if let Page::Job(record) = &mut page {
             bank.jobs.note_copy(self.cut.job, record.age_ms);
+            let protection = bank.jobs.protection_mut(self.cut.job);
+            record.serial = protection.zip(bank.cluster).map(|(it, cluster)| it.count_cut(cluster));
         }
         let mut named = BTreeMap::<BankId, (BTreeSet<_>, BTreeSet<_>)>::new();
         let home = |account: AccountId| bank.directory.successor(account.home());

@@ -324,6 +324,34 @@ fn a_job_goes_on_without_its_home_unless_that_may_have_ended_it() {
 }
 
 #[test]
+fn a_reported_part_waits_for_its_home_only_for_a_while_unless_it_is_bound() {
+    for (is_bound, away_ms, goes_on) in
+        [(false, 5000, false), (false, 15_000, true), (true, 60_000, false)]
+    {
+        let (mut other, home) = (Home::new(), BankId(1));
+        other.learn(home);
+        let cut = CutId { job: JobId::new(home, 0), home, serial: 0 };
+        let pass = |other: &mut Home, ms: u64| {
+            for _ in 0..ms / 20 {
+                other.apply(Command::Clock { unix_ms: other.0.events.unix_ms + 20 });
+            }
+        };
+        let begin = Message::Begin(Terms::now(STOP, &other.0.directory).unwrap());
+        let messages = [begin, Message::Copy, Message::Marker, Message::Marker];
+        for message in messages.into_iter().chain(is_bound.then_some(Message::Bind)) {
+            super::handle(&mut other.0, home, cut, message);
+            pass(&mut other, 60);
+        }
+        other.apply(Command::Away(vec![home]));
+        pass(&mut other, away_ms);
+        other.apply(Command::Away(Vec::new()));
+        pass(&mut other, 20_000);
+        assert_eq!(other.0.windows.is_shut(cut.job), !goes_on);
+        assert_eq!(other.0.suspensions.parts[&cut.job].is_whole_part_of(cut), !goes_on);
+    }
+}
+
+#[test]
 fn a_job_that_never_comes_to_rest_goes_on_in_the_end() {
     let mut home = Home::new();
     home.learn(BankId(1));
