@@ -70,7 +70,7 @@ At first only a client with backups looked, and without one the verdict came unc
 So the home answers any client that waits with `Unconfirmed`, and that one looks. There is no timer. A job that nobody waits for stays without a verdict, and `status` says so.
 
 After the verdict nothing protects those tables, and a machine counts as live for a lease after its death. The check's first scenario overlooked that: its journeys lasted 6 s, and six clients hung on tables that were lost
-as their jobs ended. Its journeys now last until the faults are over.
+as their jobs ended. Half of its journeys now last until the faults are over, and [the others are judged](limits-of-protection.md#a-table-that-is-lost-just-after-done) by when the loss came.
 
 ## Figures
 

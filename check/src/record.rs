@@ -316,6 +316,10 @@ pub enum Entry {
         until: Time,
         what: String,
     },
+    /// A protected journey is `done`, and a table of its results cannot be read.
+    Bereft {
+        journey: u64,
+    },
     /// A protected journey has been deleted. Since then it may have kept tables under ids that no task was shown.
     Protected {
         since: Time,

@@ -15,6 +15,7 @@ struct Journey<'a> {
     rewound: Vec<(Time, Time)>,
     saved: Vec<(Time, Time, Footprint)>,
     arrived: Option<Time>,
+    bereft: Option<Time>,
     results: Option<&'a [Footprint]>,
 }
 
@@ -27,6 +28,14 @@ pub fn judge(history: &History, report: &mut Report) {
     }
     for (number, mut journey) in journeys(history) {
         let Some(arrived) = journey.arrived else { continue };
+        // Its tables are looked for once its last task has ended, so only a later loss can have taken one.
+        let last_ran = journey.busy.iter().map(|it| it.1).filter(|&it| it <= arrived).max();
+        if let Some(at) =
+            journey.bereft.filter(|&at| !loses_disks(history, last_ran.unwrap_or(arrived), at))
+        {
+            let what = format!("journey {number} was `done` with a table that it had lost before");
+            report.broken(Promise::P7, at, what);
+        }
         for (since, at, step) in journey.saved {
             let is_undone = journey.rewound.iter().any(|&(from, to)| from < at && since < to);
             if !is_undone && journey.results.is_some_and(|results| !results.contains(&step)) {
@@ -49,6 +58,12 @@ pub fn judge(history: &History, report: &mut Report) {
     }
 }
 
+fn loses_disks(history: &History, from: Time, to: Time) -> bool {
+    history.lines.iter().any(|line| {
+        matches!(&line.entry, Entry::Fault(it) if it.kind == "EmptyDisk" && from < it.to && it.from < to)
+    })
+}
+
 fn journeys<'a>(history: &History<'a>) -> HashMap<u64, Journey<'a>> {
     let mut all = HashMap::<u64, Journey>::new();
     for line in history.lines {
@@ -65,6 +80,7 @@ fn journeys<'a>(history: &History<'a>) -> HashMap<u64, Journey<'a>> {
                 all.entry(journey).or_default().rewound.push((since, line.at))
             }
             Entry::Arrived { journey } => all.entry(journey).or_default().arrived = Some(line.at),
+            Entry::Bereft { journey } => all.entry(journey).or_default().bereft = Some(line.at),
             Entry::Footprints { journey, all: ref results } => {
                 all.entry(journey).or_default().results = Some(results)
             }

@@ -443,6 +443,21 @@ fn only_a_name_of_its_homes_last_moments_is_lost_without_being_listed() {
 }
 
 #[test]
+fn a_protected_journey_may_lack_a_table_only_if_disks_went_after_its_last_task() {
+    let lost_at = |ms: u64| {
+        let (kind, from, to) = ("EmptyDisk".into(), ms * 1000, ms * 1000 + 10);
+        Record::sound()
+            .and(ms, Entry::Fault(Fault { kind, nodes: vec![], from, to, beyond: false }))
+            .and(810, Entry::Travelled { journey: 1, since: 790_000, saved: None })
+            .and(830, Entry::Arrived { journey: 1 })
+            .and(900, Entry::Bereft { journey: 1 })
+            .broken()
+    };
+    assert_eq!(lost_at(820), []);
+    assert_eq!(lost_at(800), [P7]);
+}
+
+#[test]
 fn a_job_or_pin_is_gone_unless_its_home_was_written_off_before() {
     let job = Entry::JobGone { job: 1, why: String::new() };
     let pin = Entry::PinGone { table: "0.77".into(), why: String::new() };

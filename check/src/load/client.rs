@@ -407,8 +407,9 @@ impl Mix {
                 [jobs(&[Short, Short]), vec![Work::Pins], journeys].concat()
             }
             Mix::Survivors => {
-                let journeys = vec![Work::Trials("journey", super::survivor::trial); 3];
-                [jobs(&[Bare, Bare]), journeys].concat()
+                let staying = vec![Work::Trials("journey", super::survivor::staying); 2];
+                let passing = vec![Work::Trials("journey", super::survivor::passing); 2];
+                [jobs(&[Bare, Bare]), staying, passing].concat()
             }
             Mix::Keepsakes => vec![
                 Work::Jobs(Bare),

@@ -194,9 +194,9 @@ impl Run {
     }
 }
 
-/// Reads a job that is done, and says what is wrong with its answer.
+/// Reads a job that is done, and says what is wrong with its answer. Its tables are read if there is a `reader`.
 pub fn audit(
-    client: &Client,
+    reader: Option<&Client>,
     job: &Job,
     journey: u64,
     is_laden: bool,
@@ -205,7 +205,7 @@ pub fn audit(
     let steps: Vec<Step> = job.results().collect::<Result<_, _>>()?;
     let best = job.best::<Step>("walk")?.map(|best| best.result);
     for table in steps.iter().chain(&best).filter_map(|step| step.1.as_ref()) {
-        table.verify(|reference| client.map(reference))?;
+        reader.map(|client| table.verify(|reference| client.map(reference))).transpose()?;
         release(table.id());
     }
     record::write(Entry::Footprints { journey, all: steps.iter().map(|step| step.0).collect() });

@@ -38,7 +38,7 @@ fn travel(client: &Client, name: &str, journey: u64, part: Part) -> Result<Optio
         let moved = match persist(|| job.wait_timeout(rest))?.verdict {
             Some(Verdict::Done) => {
                 record::write(Entry::Arrived { journey });
-                break persist(|| audit(client, &job, journey, is_laden))?;
+                break persist(|| audit(Some(client), &job, journey, is_laden))?;
             }
             // Only then is every file in the place sure to be a part of the copy.
             Some(Verdict::Suspended { .. }) if (copies, mover.mishaps) == (1, 0) => {

@@ -3,20 +3,35 @@
 use std::fs;
 use std::io::Read;
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc;
+use std::thread;
 use std::time::{Duration, Instant};
 
-use allback::{Backups, Client, Error, Verdict};
+use allback::{Backups, Client, Error, Job, Verdict};
 
 use super::PATIENCE;
 use super::client::persist;
 use super::journey::{Journey, Part, audit};
 use crate::record::{self, Entry};
 
-/// Runs a journey that outlasts the faults, since its tables are not protected once it has ended. Then deletes it.
-/// Says what was wrong with its end, or with what was seen on the way.
-pub fn trial(client: &Client, name: &str, journey: u64) -> Result<Option<String>, Error> {
-    let (place, first) =
-        (format!("/run/places/{name}"), Journey { number: journey, part: Part::StartAndStay });
+/// Tables that have copies have been read by then, whatever the faults.
+const READ_WITHIN: Duration = Duration::from_secs(30);
+
+/// A journey that outlasts the faults.
+pub fn staying(client: &Client, name: &str, journey: u64) -> Result<Option<String>, Error> {
+    trial(client, name, journey, Part::StartAndStay)
+}
+
+/// A journey that ends when it will.
+pub fn passing(client: &Client, name: &str, journey: u64) -> Result<Option<String>, Error> {
+    trial(client, name, journey, Part::Start)
+}
+
+/// Runs a journey, and deletes it. Says what was wrong with its end, or with what was seen on the way.
+fn trial(client: &Client, name: &str, journey: u64, part: Part) -> Result<Option<String>, Error> {
+    let (place, first) = (format!("/run/places/{name}"), Journey { number: journey, part });
     let (since, began) = (record::now(), Instant::now());
     // A client of its own, which stays only for the first backup.
     let founder = persist(|| client.reconnect())?;
@@ -37,7 +52,7 @@ pub fn trial(client: &Client, name: &str, journey: u64) -> Result<Option<String>
         match status.verdict {
             Some(Verdict::Done) => {
                 record::write(Entry::Arrived { journey });
-                let wrong = persist(|| audit(client, &job, journey, false))?;
+                let wrong = audit_in_time(client, &job, journey)?;
                 break wrong.or(plain.expect(status.results)?);
             }
             None if began.elapsed() < PATIENCE => {}
@@ -60,6 +75,28 @@ pub fn trial(client: &Client, name: &str, journey: u64) -> Result<Option<String>
     record::write(Entry::Protected { since });
     fs::remove_dir_all(&place).ok();
     Ok(wrong)
+}
+
+/// The reader of a lost table waits for good, so it is a client of its own. The judge decides whether that loss may be.
+fn audit_in_time(client: &Client, job: &Job, journey: u64) -> Result<Option<String>, Error> {
+    let reader = persist(|| client.reconnect())?;
+    let (own, (sender, outcome)) = (persist(|| reader.job(job.name()))?, mpsc::channel());
+    let is_given_up = AtomicBool::new(false);
+    let read = || match is_given_up.load(Relaxed) {
+        true => Ok(None),
+        false => audit(Some(&reader), &own, journey, false),
+    };
+    let outcome = thread::scope(|threads| {
+        threads.spawn(|| sender.send(persist(read)).is_ok());
+        let outcome = outcome.recv_timeout(READ_WITHIN);
+        is_given_up.store(true, Relaxed);
+        reader.leave();
+        outcome
+    });
+    outcome.unwrap_or_else(|_| {
+        record::write(Entry::Bereft { journey });
+        persist(|| audit(None, job, journey, false))
+    })
 }
 
 /// An `allback wait`, which is killed when this is dropped.
