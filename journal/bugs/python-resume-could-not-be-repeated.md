@@ -6,7 +6,7 @@
 
 **Cause.** Python passed no digest, so the home compared the bytes of the program's table, which differ at each put.
 
-**Fix.** It passes the digest by which a repeated `submit` is known, but with all files that travel. That of `submit` leaves out the script's surroundings, and a mended file among those must not pass for a repeat.
+**Fix.** It passes the digest by which a repeated `submit` is known, and for a script also that of the files beside it: a mended one must not pass for a repeat. Our first try counted the placeholders above a `Program`'s folder too, and so refused a repeat whenever a name there had changed.
 
 **Cost.** One more clean import, if the main block has changed a variable.
 

@@ -56,12 +56,10 @@ class Program:
     def __repr__(self) -> str:
         return f"<program {self._file}>"
 
-    def _gather(
-        self, data: Sequence[str], is_mended: bool = False
-    ) -> tuple[_native.Program, bytes]:
-        """With its digest, which equal folders, files and arguments give in every client. Any file may be what was mended."""
+    def _gather(self, data: Sequence[str]) -> tuple[_native.Program, bytes]:
+        """With its digest, which equal folders, files and arguments give in every client."""
         program = _native.Program.at(self._file, data, self._arguments)
-        return program, bytes.fromhex(program.digest(is_mended))
+        return program, bytes.fromhex(program.digest(False))
 
     def _dumps(
         self, value: object, likeness: _pickling.Likeness = lambda _: None
