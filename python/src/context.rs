@@ -1,12 +1,14 @@
 //! A task's calls, each of which its worker makes on the real `Context`.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use allback::Error;
 use allback::limits::MAX_NAME_BYTES;
-use allback_prover::python::wire::{self, Body, Closing, Method, Table};
+use allback_prover::python::wire::{self, Body, Closing, Method, Number, Table};
+use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyMemoryView};
 use serde::de::DeserializeOwned;
@@ -32,6 +34,8 @@ pub(crate) struct Context {
     pub slots: u32,
     /// Whether it is in an escrow, or has put a table.
     pub may_meet_saves: AtomicBool,
+    /// The tables that it came with, and those that it has passed to a child. A spawn waits for the save of no such table.
+    pub familiar: Mutex<BTreeSet<Number>>,
 }
 
 impl Context {
@@ -52,9 +56,22 @@ impl Context {
     fn may_wait_for_a_save(&self, method: &Method) -> bool {
         match method {
             Method::Emit(_, tables) => !tables.is_empty(),
-            Method::Spawn(child) => self.may_meet_saves.load(Relaxed) && has_goal(child),
+            Method::Spawn(child) => {
+                self.meet_tables_of(child) || self.may_meet_saves.load(Relaxed) && has_goal(child)
+            }
             _ => false,
         }
+    }
+
+    /// Says whether any was not familiar. It may have been kept by another run, or put before a flush.
+    fn meet_tables_of(&self, child: &wire::Child) -> bool {
+        use wire::Child::{Once, Plain, Scope, Wait};
+        let (call, members) = match child {
+            Plain(call) | Once(_, call) | Wait(_, _, call) => (call, &[][..]),
+            Scope(call, members) => (call, &members[..]),
+        };
+        let own = call.tables.iter().filter(|&&it| self.familiar.lock().insert(it)).count();
+        own + members.iter().filter(|it| self.meet_tables_of(it)).count() > 0
     }
 }
 

@@ -1,5 +1,6 @@
 //! A process that runs a worker's tasks, one at a time and on its main thread.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use allback_prover::python::wire::{Request, Task};
@@ -31,7 +32,8 @@ pub(crate) fn serve(types: Vec<(String, String)>, run: &Bound<PyAny>) -> PyResul
         if let Some((turn, Task { name, arguments, tables, depth, slots, is_in_escrow })) =
             link.next_task(py)?
         {
-            let cx = Context { turn, depth, slots, may_meet_saves: is_in_escrow.into() };
+            let familiar = BTreeSet::from_iter(tables.iter().map(|it| it.number)).into();
+            let cx = Context { turn, depth, slots, may_meet_saves: is_in_escrow.into(), familiar };
             let arguments = PyBytes::new(py, &arguments);
             let traceback = run.call1((cx, name, arguments, table::wrap(tables)))?.extract()?;
             link.end_task(traceback);

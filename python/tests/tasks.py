@@ -811,11 +811,27 @@ class Structural(Fraction):
 def hand_on_an_unsaved_table(cx, how, folder):
     table = cx.put(bytes(5_000_000))
     (Path(folder) / f"put-{how}").touch()
+    if how == "kept":
+        cx.kept["unsaved"] = table
+        return cx.spawn(hand_on_a_kept_table, folder)
     if how == "emit":
         cx.emit(table)
     else:
         cx.spawn_once("tag", len_of_table, table)
     (Path(folder) / f"returned-{how}").touch()
+
+
+@allback.task
+def count_workers_pid(cx):
+    cx.max("pid", os.getppid())
+
+
+@allback.task
+def hand_on_a_kept_table(cx, folder):
+    table = cx.kept.pop("unsaved")
+    (Path(folder) / "found-kept").touch()
+    cx.spawn(len_of_table, table)
+    (Path(folder) / "returned-kept").touch()
 
 
 @allback.task

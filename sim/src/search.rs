@@ -36,6 +36,8 @@ pub struct Search {
     /// Beside the graph there is a scope that one of its tasks cancels with a result, while its premise
     /// fails and other tasks run on. Each takes up to so long.
     pub race: Option<Duration>,
+    /// That task comes at the end of a line of so many that each put a large table.
+    pub race_puts: u8,
 }
 
 /// A scope outside the goals that waits for one of them.
@@ -82,6 +84,7 @@ impl Search {
             ring: pick(&mut rng.clone(), &[0, 0, 0, 0, 0, 0, 7, 60]),
             has_priorities: rng.clone().u8(..).is_multiple_of(2),
             race: None,
+            race_puts: 0,
         }
     }
 

@@ -35,3 +35,25 @@ fn a_premise_that_fails_after_a_cancellation_takes_no_result_away() {
         assert_eq!(world.settle().done, 1);
     }
 }
+
+/// No table is saved in time, so the cancellation has to leave a line of open escrows.
+#[test]
+fn nor_does_it_if_the_cancellation_comes_from_a_line_of_escrows() {
+    for seed in 0..200 {
+        let (banks, rng) = (1 + seed as u16 % 2 * 2, &mut fastrand::Rng::with_seed(seed));
+        let workers = (0..3).map(|worker| Some(worker % banks)).collect();
+        let shape = Shape { seed, workers, banks: vec![1; banks.into()], ..Shape::default() };
+        let mut world = World::new(Shape { early_save_time: Some(ms(4000)), ..shape });
+        world.run(ms(3000));
+        let search = Search { race: Some(ms(400)), race_puts: rng.u8(1..6), ..Search::default() };
+        let root = world.search(search);
+        world.submit(Mission::new(root));
+        world.run(ms(rng.u64(..200)));
+        let [from, to] = [(); 2].map(|()| world.replicas(rng.u16(..banks)).start);
+        if from != to {
+            world.inject(Fault::Cut(from, to));
+        }
+        world.run(ms(1000));
+        assert_eq!(world.settle().done, 1);
+    }
+}

@@ -53,9 +53,13 @@ impl Checker {
         self.demand(is_right, format_args!("shared: the ring's waiter got {closing:?}"));
     }
 
-    /// A run of the race's premise ends. It has lost if a client can see by now that the scope was cancelled.
+    /// A run of the race's premise ends. It has lost if a client can see by now that the scope was cancelled, or if an escrow has
+    /// taken that cancellation.
     pub fn premise_failed(&mut self, job: JobId) {
-        let has_lost = self.state.ids().any(|bank| self.state.bank(bank).has_counter(job, WINS));
+        let has_lost = self.state.ids().any(|id| {
+            let bank = self.state.bank(id);
+            bank.has_counter(job, WINS) || bank.knows_a_curtailed_escrow()
+        });
         self.job(job).may_be_refuted |= !has_lost;
     }
 

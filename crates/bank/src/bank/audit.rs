@@ -92,6 +92,11 @@ impl Bank {
         self.jobs.get(job).is_some_and(|it| it.status(job, 0).counters.contains_key(name))
     }
 
+    /// Whether it has heard of an escrow whose scope is cancelled.
+    pub fn knows_a_curtailed_escrow(&self) -> bool {
+        self.cancelled.accounts().iter().any(|&it| self.escrows.is_curtailed(it))
+    }
+
     /// The live workers that can run tasks.
     pub fn workers(&self) -> impl Iterator<Item = WorkerId> {
         super::queues::workers(&self.identities).map(|(&worker, _)| worker)

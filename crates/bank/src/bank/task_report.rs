@@ -100,6 +100,11 @@ impl TaskReport {
         TaskReport { job: self.job, escrow, ..TaskReport::empty(ledger.split(&mut self.share)) }
     }
 
+    /// Whether a task has cancelled the scope that it is for.
+    pub fn cancels(&self) -> bool {
+        self.ending == Some(Ending::Cancelled)
+    }
+
     /// Whether it may be added up with others.
     pub fn has_only_counts(&self) -> bool {
         self.outputs.is_empty()

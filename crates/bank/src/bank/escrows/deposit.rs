@@ -43,11 +43,8 @@ pub(in crate::bank) fn open(
     understudy.since = bank.events.now();
     bank.parts.stir(job);
     bank.totals.escrows_opened += 1;
-    let cancels = pen.cancels();
     bank.escrows.insert(id, Escrow { understudy, putter, unsaved, is_doomed, pen });
-    if !fates::decide(bank, id) && cancels {
-        fates::curtail(bank, id);
-    }
+    fates::decide(bank, id);
     opening.begin_escrow((share, line_weight), job, members.count, &mut bank.ledger);
 }
 

@@ -4,7 +4,7 @@ use allback_protocol::EscrowId;
 use allback_protocol::message::Lane;
 use allback_protocol::task::Place;
 
-use super::{Escrow, Fate, Subject, fail_job, members};
+use super::{Escrow, Fate, Subject, curtailing, fail_job, members};
 use crate::Bank;
 use crate::bank::channel::Item;
 use crate::bank::continuations::SCOPE_UNITS;
@@ -56,20 +56,6 @@ pub(in crate::bank) fn revoke(bank: &mut Bank, id: EscrowId) {
     }
 }
 
-/// Has the members of an open escrow dropped everywhere, since its pen has the cancellation of the scope that they are all in.
-pub(super) fn curtail(bank: &mut Bank, id: EscrowId) {
-    if !bank.escrows.is_curtailed(id) {
-        bank.broadcast(&Item::Curtail(id));
-        bank.channels.is_credit_urgent = true;
-        note_curtailed(bank, id);
-    }
-}
-
-pub(in crate::bank) fn note_curtailed(bank: &mut Bank, id: EscrowId) {
-    bank.handle_cancel(id);
-    bank.escrows.curtailed.insert(id);
-}
-
 /// Makes an open escrow firm or void if it is due to be, and says whether it was.
 pub(super) fn decide(bank: &mut Bank, id: EscrowId) -> bool {
     let Escrow { understudy, putter, unsaved, is_doomed, .. } = &*bank.escrows.open[&id];
@@ -79,13 +65,19 @@ pub(super) fn decide(bank: &mut Bank, id: EscrowId) -> bool {
     let lacks_putter = !unsaved.is_empty() && !bank.identities.live.contains_key(putter);
     // Such a bank may soon hear no more news of the escrow around this one.
     let is_vacated = bank.removal(bank.id).is_some() && bank.identities.live.is_empty();
-    let is_void = *is_doomed || is_covered || lacks_putter || is_vacated || outer == Fate::Lost;
+    let is_unsound = *is_doomed || lacks_putter || is_vacated || outer == Fate::Lost;
+    let (job, is_moot) =
+        (understudy.job(), bank.cancelled.contains(&understudy.job()) || outer == Fate::Void);
+    let (is_firm, is_void) = match !is_moot && curtailing::curtail_if_due(bank, id, is_unsound) {
+        true => (outer == Fate::Firm, false),
+        false => (is_firm, is_unsound || is_covered),
+    };
     if !is_firm && !is_void {
         return false;
     }
     // Otherwise each save would cost a cut, and the job would stand until the last had ended.
-    if !is_void && bank.suspensions.is_frozen(understudy.job(), bank.clock.now_ms()) {
-        bank.escrows.put_off(id, understudy.job());
+    if !is_void && bank.suspensions.is_frozen(job, bank.clock.now_ms()) {
+        bank.escrows.put_off(id, job);
         return false;
     }
     let escrow = bank.escrows.remove(id).expect("it was just seen");

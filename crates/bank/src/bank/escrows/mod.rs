@@ -13,10 +13,10 @@
 //! To make an open escrow void is always right, so that is the way out of all that is rare. A void escrow is a
 //! [cancelled](super::cancelled) account. Every bank hears of a firm one too, and takes its members out of it.
 //!
-//! Once a member has cancelled the scope around an open escrow, no fate has any use for the other members. The escrow is then
-//! **curtailed**: they are dropped as if it were void, but its reports still count, and so it is soon paid. A member may be at a
-//! bank that is down, though. So it can become firm too, but only its home knows that, and then lets the reports through.
+//! An open escrow whose scope is cancelled is [**curtailed**](curtailing): its members are dropped as if it were void, but its
+//! reports count and do not wait. It is firm as soon as the one around it is, but only its home knows that.
 
+mod curtailing;
 mod deposit;
 mod fates;
 mod members;
@@ -32,8 +32,9 @@ use allback_protocol::limits::FRONTIER_LEVEL_BYTES;
 use allback_protocol::{AccountId, BankId, EscrowId, JobId, TableId, WorkerId};
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::curtailing::note_curtailed;
 pub(super) use self::deposit::open;
-pub(super) use self::fates::{ask_to_void, close, doom, note_curtailed, review, revoke};
+pub(super) use self::fates::{ask_to_void, close, doom, review, revoke};
 pub(super) use self::members::{await_firm, fail_job, shed, tend, why_unknown};
 use self::pen::Pen;
 pub(super) use self::pen::pass;
@@ -137,6 +138,11 @@ impl Escrows {
 
     pub(super) fn is_curtailed(&self, id: EscrowId) -> bool {
         self.curtailed.contains(&id)
+    }
+
+    /// Whether an open one is curtailed. That cannot be made void, and ends once its members have been dropped.
+    pub(super) fn has_open_curtailed(&self) -> bool {
+        self.curtailed.iter().any(|id| self.open.contains_key(id))
     }
 
     /// Whether it is an escrow of this bank.

@@ -40,7 +40,7 @@ impl Pen {
     }
 
     pub fn cancels(&self) -> bool {
-        self.reports.iter().any(|report| report.ending == Some(Ending::Cancelled))
+        self.reports.iter().any(TaskReport::cancels)
     }
 
     pub fn len(&self) -> usize {
@@ -103,9 +103,7 @@ pub(in crate::bank) fn pass(bank: &mut Bank, mut report: TaskReport) -> Option<T
 }
 
 fn hold(bank: &mut Bank, id: EscrowId, report: TaskReport) {
-    if report.ending == Some(Ending::Cancelled) {
-        fates::curtail(bank, id);
-    }
+    let goes_on = report.cancels() || bank.escrows.is_curtailed(id);
     let most = most_bytes(bank);
     let Bank { escrows, ledger, .. } = bank;
     let escrow = escrows.open.get_mut(&id).expect("it was just seen");
@@ -114,7 +112,9 @@ fn hold(bank: &mut Bank, id: EscrowId, report: TaskReport) {
     let (job, bytes) = (escrow.memory_size().0, escrow.pen.bytes);
     escrows.sizes.add((job, bytes - before));
     escrows.held_bytes += bytes - before;
-    if escrows.held_bytes > most && bytes > most / SMALL_PART {
+    if goes_on {
+        fates::decide(bank, id);
+    } else if escrows.held_bytes > most && bytes > most / SMALL_PART {
         fates::doom(bank, id);
     }
 }

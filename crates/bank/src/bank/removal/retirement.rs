@@ -164,7 +164,9 @@ impl Bank {
     fn take_next_step(&mut self) -> Option<Stage> {
         match self.removals.departure.stage() {
             Stage::Serving
-                if self.identities.live.is_empty() && self.identities.stranded.is_empty() =>
+                if self.identities.live.is_empty()
+                    && self.identities.stranded.is_empty()
+                    && !self.escrows.has_open_curtailed() =>
             {
                 self.tell_first_bank(RemovalMessage::Vacated);
                 self.escrows.note_change(Subject::Bank(self.id));

@@ -291,7 +291,7 @@ impl Story {
         let at = usize::from(bank.0);
         (self.audits, self.gone) = (false, end.is_loss().then_some(at));
         self.ask(0, Request::Remove(order));
-        if !end.is_loss() {
+        if !end.is_loss() && !self.banks[at].identities.live.is_empty() {
             self.apply(at, [Command::Fence(self.worker(at))]);
         }
         for _ in 0..10 {

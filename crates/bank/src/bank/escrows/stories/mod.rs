@@ -3,6 +3,7 @@
 //! The workers here draw real marks, so a job that is `Done` has also satisfied its second witness.
 
 mod at_random;
+mod cancels;
 pub mod cast;
 mod cuts;
 
@@ -328,21 +329,23 @@ fn an_escrow_that_is_paid_inside_a_scope_reports_straight_to_that() {
     story.expect_done(7);
 }
 
+/// The outer escrow can still be void while the cancellation is on its way there.
 #[test]
 fn a_member_cancels_a_scope_outside_its_escrow_only_if_it_counts() {
     for is_void in [false, true] {
-        let (mut story, table) = opened_in_a_scope([at(2, "a"), at(2, "b")]);
+        let (mut story, _) = opened_in_a_scope([at(2, "second")]);
+        story.put("second", Run::spawning([at(2, "a"), at(2, "b")]));
+        story.cut_off = Some((2, 1));
         story.run("a", Run { cancels: true, ..Run::default().emitting("proof") });
         assert!(story.is_known_void("b"));
         let escrow = story.task("b").label().escrow.unwrap();
         let mut cancelled = story.banks.iter().flat_map(|bank| bank.cancelled.accounts());
         assert!(cancelled.all(|&it| it == escrow), "no bank may cancel more than the escrow");
         if is_void {
-            story.replace_worker(1)
-        } else {
-            story.save(table)
+            story.replace_worker(1);
         }
-        story.give_up("b");
+        story.cut_off = None;
+        story.run("b", Run::default());
         if is_void {
             ["putter", "sibling"].into_iter().for_each(|task| story.run(task, Run::default()));
             assert_eq!(story.gathered("then"), (vec![], false));
@@ -351,7 +354,7 @@ fn a_member_cancels_a_scope_outside_its_escrow_only_if_it_counts() {
             assert_eq!(story.gathered("then"), (vec!["p".into(), "proof".into()], true));
         }
         story.run("then", Run::default());
-        story.expect_done(4);
+        story.expect_done(if is_void { 4 } else { 6 });
     }
 }
 
@@ -365,27 +368,22 @@ fn a_scope_is_cancelled_from_inside_escrows_whose_tables_are_never_saved() {
     story.run("finder", Run { cancels: true, ..Run::default().emitting("proof") });
     story.restart_all();
     story.add_bank();
-    // Each is dropped only once those before it have been.
-    for task in ["rival", "member", "sibling"] {
-        assert!(
-            story.is_known_void(task) && (task == "sibling" || !story.is_known_void("sibling"))
-        );
-        story.give_up(task);
-    }
+    let others = ["rival", "member", "sibling"];
+    assert!(others.iter().all(|task| story.is_known_void(task)));
+    others.into_iter().for_each(|task| story.give_up(task));
     assert_eq!(story.gathered("then"), (vec!["p".into(), "proof".into()], true));
     story.run("then", Run::default());
     story.expect_done(5);
 }
 
 #[test]
-fn a_cancellation_counts_once_its_table_is_saved_though_a_member_is_out_of_reach() {
+fn a_cancellation_counts_at_once_though_a_member_is_out_of_reach() {
     for retires in [false, true] {
         let (mut story, table) = opened_in_a_scope([at(1, "finder"), at(2, "far"), at(2, "late")]);
         story.cut_off = Some((1, 2));
         story.run("finder", Run { cancels: true, ..Run::default().emitting("proof") });
-        assert!(!story.is_known_void("sibling"));
-        story.save(table);
         assert!(story.is_known_void("sibling"));
+        story.save(table);
         story.cut_off = None;
         story.restart_all();
         if retires {
@@ -449,13 +447,13 @@ fn so_it_is_by_the_putter_itself() {
 }
 
 #[test]
-fn an_escrow_in_a_cancelled_scope_is_dropped_and_nothing_runs_again() {
+fn an_escrow_in_a_cancelled_scope_counts_what_has_finished_and_nothing_runs_again() {
     let (mut story, _) = opened_in_a_scope([at(2, "a")]);
     story.run("sibling", Run { cancels: true, ..Run::default().emitting("proof") });
     story.give_up("a");
-    assert_eq!(story.gathered("then"), (vec!["proof".into()], true));
+    assert_eq!(story.gathered("then"), (vec!["proof".into(), "p".into()], true));
     story.run("then", Run::default());
-    story.expect_done(3);
+    story.expect_done(4);
 }
 
 #[test]
