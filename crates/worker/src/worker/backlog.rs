@@ -42,6 +42,7 @@ pub(super) fn take_news(worker: &mut Worker, now: Time) -> Option<Vec<Backlog>> 
         }
         let (least, per_task) = CENSUS_INTERVALS;
         worker.census.due_at = now + least.max(per_task * worker.tasks.len() as u32);
+        worker.tasks.loosen_aimed(now);
     }
     let backlogs = worker.backlogs();
     (backlogs != worker.census.told).then(|| {
