@@ -24,3 +24,5 @@ The exhaustive model of escrows has no cancellations of this kind.
 
 **It was also a wrong answer.** A model that read the pen's code showed that later: while the cancellation waited, a timer's cancellation or a failed premise came first and took the proof away, and late results overflowed the scope.
 All three of its scenes pass with this fix. A cancellation still counts only once the banks have dropped the escrow's members, so such a report can overtake it for that long, as it can one that is on its way from another bank.
+
+That was itself a wrong answer, and [the rule has changed](cancel-lost-in-an-escrow.md): a curtailed escrow now waits for nothing.

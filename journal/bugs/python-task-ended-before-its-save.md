@@ -10,6 +10,6 @@
 
 **Cost.** A round trip between the process and its worker, for those calls.
 
-**What is left.** A plain `spawn` that passes on an unsaved table from `cx.kept`, or that is the first to send much ahead, still waits in the worker.
+**What is left.** A plain `spawn` that is the first to send much ahead still waits in the worker. One with a table from `cx.kept` [no longer does](python-spawn-of-a-kept-table.md).
 
 **Test.** `test_a_task_waits_for_a_save_inside_the_call_that_needs_it`.

@@ -10,7 +10,7 @@
 //! | **paid** | its credit is all back first | goes where the understudy's reports would | goes |
 //! | **void** | its putter is gone first, or for any other reason | is dropped | runs, and its puts wait |
 //!
-//! To make an open escrow void is always right, so that is the way out of all that is rare. A void escrow is a
+//! To make an open escrow void is right unless it is curtailed, so that is the way out of all that is rare. A void escrow is a
 //! [cancelled](super::cancelled) account. Every bank hears of a firm one too, and takes its members out of it.
 //!
 //! An open escrow whose scope is cancelled is [**curtailed**](curtailing): its members are dropped as if it were void, but its
