@@ -2,7 +2,7 @@
 //!
 //! Each bank's leader publishes a *feed* of facts, and each fact carries the version in which it last
 //! changed. So whoever says how far they have heard is sent only the rest, and a fence takes a few
-//! bytes to tell. Of another bank's feed, a worker hears only the bounds.
+//! bytes to tell. Of another bank's feed, a worker hears only the bounds and the endings.
 
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,8 @@ pub enum Fact {
     Bounds(JobId, Vec<Bound>),
     /// How large the bank's workers are.
     Sizes(Sizes),
+    /// The last few shipped jobs that have ended, for which workers need keep no process.
+    Endings(Vec<JobId>),
 }
 
 /// What a [`Fact`] is about. It replaces any earlier one with the same subject.
@@ -47,6 +49,7 @@ pub enum Subject {
     Types,
     Bounds(JobId),
     Sizes,
+    Endings,
 }
 
 /// A page of what has changed in one bank's feed.
@@ -76,6 +79,11 @@ pub struct News {
 }
 
 impl Fact {
+    /// Whether workers are told without waiting for a tick.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self, Fact::Bounds(..) | Fact::Endings(_))
+    }
+
     /// What it is about.
     pub fn subject(&self) -> Subject {
         match *self {
@@ -83,6 +91,7 @@ impl Fact {
             Fact::Disk(worker, ..) => Subject::Disk(worker),
             Fact::Types(_) => Subject::Types,
             Fact::Sizes(_) => Subject::Sizes,
+            Fact::Endings(_) => Subject::Endings,
             Fact::Bounds(job, _) => Subject::Bounds(job),
         }
     }

@@ -1,4 +1,4 @@
-//! What a worker has heard of its jobs' bounds, in a form that its threads read without a lock.
+//! What a worker has heard of its jobs' bounds and ends, in a form that its threads read without a lock.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicU64;
@@ -25,6 +25,8 @@ struct Heard {
     banks: Option<BTreeSet<BankId>>,
     /// Those whose feeds it has had to the end.
     feeds: BTreeSet<BankId>,
+    /// The shipped jobs that have last ended at each.
+    endings: BTreeMap<BankId, Vec<JobId>>,
 }
 
 /// Each with the banks that tell of them. A home that retires may still do so after its heir has begun to.
@@ -64,7 +66,15 @@ impl Bounds {
 
         let mut heard = self.heard();
         heard.feeds.extend(news.changes.iter().filter(|it| it.1.is_last).map(|it| it.0));
+        for (bank, changes) in &news.changes {
+            for (_, fact) in &changes.facts {
+                if let Fact::Endings(jobs) = fact {
+                    heard.endings.insert(*bank, jobs.clone());
+                }
+            }
+        }
         if let Some(banks) = &news.banks {
+            heard.endings.retain(|home, _| banks.iter().any(|it| it.0 == *home));
             heard.banks = Some(banks.iter().map(|it| it.0).collect());
         }
     }
@@ -89,10 +99,15 @@ impl Bounds {
 impl BoundsView {
     /// Whether this worker has heard the bounds of the job's home yet, which may be after the job's tasks have come.
     pub fn has_heard(&self, job: JobId) -> bool {
-        let Heard { banks, feeds } = &*self.all.heard();
+        let Heard { banks, feeds, .. } = &*self.all.heard();
         // The first bank inherits the jobs of one that is removed.
         let home = |banks: &BTreeSet<_>| *banks.get(&job.home()).unwrap_or(&BankId::FIRST);
         banks.as_ref().is_some_and(|banks| feeds.contains(&home(banks)))
+    }
+
+    /// Whether this shipped job is among the last few that have ended.
+    pub fn has_just_ended(&self, job: JobId) -> bool {
+        self.all.heard().endings.values().any(|jobs| jobs.contains(&job))
     }
 
     /// The best that this worker has heard of under `name`.

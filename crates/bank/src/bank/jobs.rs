@@ -730,6 +730,9 @@ impl Jobs {
         self.running -= 1;
         if !job.may_go_on() {
             self.awaited.remove(&id);
+            if job.first_task.kind.is_shipped(&job.first_task.type_name) {
+                self.news.push(id);
+            }
         }
         self.announcement(id)
     }
@@ -762,7 +765,7 @@ impl Jobs {
         Ok(job.into_iter().flat_map(|job| job.tables.into_values().chain(job.offers.into_shares())))
     }
 
-    /// The jobs whose bounds have improved since the last call.
+    /// The jobs whose bounds have improved since the last call, and the shipped ones that have ended.
     pub(super) fn take_news(&mut self) -> Vec<JobId> {
         std::mem::take(&mut self.news)
     }

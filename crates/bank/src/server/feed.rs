@@ -138,7 +138,7 @@ impl Feed {
         if self.facts.contains_key(&version) {
             return;
         }
-        if let Fact::Bounds(..) = fact {
+        if fact.is_urgent() {
             self.bounds_version = self.bounds_version.max(version);
         }
         let old =
@@ -169,6 +169,7 @@ fn workers_in(fact: &Fact) -> usize {
 fn bytes_of(fact: &Fact) -> usize {
     match fact {
         Fact::Bounds(_, bounds) => bounds.iter().map(|bound| 32 + bound.name.len()).sum(),
+        Fact::Endings(jobs) => 8 * jobs.len(),
         Fact::Bucket(..) | Fact::Disk(..) | Fact::Types(_) | Fact::Sizes(_) => 128,
     }
 }

@@ -23,6 +23,8 @@ const BOUNDS_INTERVAL: Duration = Duration::from_millis(20);
 const NEWS_INTERVAL: Duration = Duration::from_millis(140);
 /// The same for jobs that end. Each time takes a list of all that is left.
 const ENDINGS_INTERVAL: Duration = Duration::from_secs(1);
+/// So many shipped jobs are named after their ends. A worker that misses one keeps its processes for some seconds.
+const ENDINGS_KEPT: usize = 16;
 
 /// Workers are told of a change in the domains for each of them only if it is by this much, or else every
 /// worker of the cluster would hear of every death.
@@ -70,11 +72,26 @@ impl Feeds {
         feeds
     }
 
-    pub fn publish_bounds(&mut self, bank: &Bank, job: JobId) {
+    fn publish_bounds(&mut self, bank: &Bank, job: JobId) {
         if bank.jobs.is_open(job) && bank.bounds(job).next().is_some() {
             self.own().publish(Fact::Bounds(job, bank.bounds(job).cloned().collect()));
             self.has_new_bounds = true;
         }
+    }
+
+    /// The state has news of this job: better bounds, or its end.
+    pub fn publish_job(&mut self, bank: &Bank, job: JobId) {
+        if bank.jobs.is_open(job) {
+            return self.publish_bounds(bank, job);
+        }
+        let mut jobs = match self.own().get(Subject::Endings) {
+            Some(Fact::Endings(jobs)) => jobs.clone(),
+            _ => Vec::new(),
+        };
+        jobs.insert(0, job);
+        jobs.truncate(ENDINGS_KEPT);
+        self.own().publish(Fact::Endings(jobs));
+        self.has_new_bounds = true;
     }
 
     /// Once a tick: publishes all else that has changed in the state.
@@ -102,7 +119,7 @@ impl Feeds {
         feed.withdraw(|subject| match subject {
             Subject::Disk(worker) => !live.contains_key(&worker),
             Subject::Bounds(job) => tells_endings && !bank.jobs.is_open(job),
-            Subject::Bucket(_) | Subject::Types | Subject::Sizes => false,
+            Subject::Bucket(_) | Subject::Types | Subject::Sizes | Subject::Endings => false,
         });
         if std::mem::take(&mut self.has_new_workers) || has_new_workers {
             self.count_domains();
@@ -126,7 +143,7 @@ impl Feeds {
 
     /// Takes what another bank has published.
     pub fn handle_changes(&mut self, from: BankId, changes: Changes) {
-        self.has_new_bounds |= changes.facts.iter().any(|(_, it)| matches!(it, Fact::Bounds(..)));
+        self.has_new_bounds |= changes.facts.iter().any(|(_, it)| it.is_urgent());
         self.has_new_workers |= changes.facts.iter().any(|(_, it)| matches!(it, Fact::Bucket(..)));
         self.by_bank.entry(from).or_default().handle_changes(changes);
     }
@@ -216,6 +233,7 @@ impl Feeds {
         let wants = |of, subject| match subject {
             Subject::Bucket(_) => of == self.own && profile.inbox.is_some(),
             Subject::Bounds(_) => !profile.is_client(),
+            Subject::Endings => profile.types.iter().any(|(kind, name)| kind.is_shipped(name)),
             Subject::Disk(_) | Subject::Types | Subject::Sizes => false,
         };
         let changes = bank.directory.ids().filter_map(|id| {

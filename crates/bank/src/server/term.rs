@@ -161,7 +161,7 @@ impl Leader {
                 Effect::Replied(_) | Effect::ChangedStandIn | Effect::Settings(_) => {}
                 Effect::Changed(change) => self.placer.handle_applied(&change, &state.bank.catalog),
                 Effect::Closed(table, record) => self.placer.handle_closed(table, record, now),
-                Effect::Bounds(job) => self.feeds.publish_bounds(&state.bank, job),
+                Effect::Bounds(job) => self.feeds.publish_job(&state.bank, job),
                 Effect::Cancelled(accounts) => self.tell_cancelled(state, &accounts, now),
                 Effect::Recalled(labels) => self.workers.recall(state, &labels),
             }
