@@ -114,15 +114,16 @@ impl Reporting<'_> {
             // Handing one back may have ended the speculation that the next is in.
             if matches!(self.tasks.held[at].state, State::Running { .. }) && self.tasks.can_part(at)
             {
-                self.tasks.held[at].failure.was_late = true;
-                let task = self.tasks.stopping().part_from_run(at);
-                self.tasks.stopwatch.abandon_with_grace(at, LATE_GRACE);
-                self.tasks.holding().take_step(
-                    task,
-                    Step::Fail(Blame::Slowness, "its machine was slow".into()),
-                    now,
-                );
+                self.move_elsewhere(at, Blame::Slowness, "its machine was slow".into(), now);
             }
         }
+    }
+
+    /// Abandons the run in `held[at]`, which its machine holds up, and hands its task back.
+    pub fn move_elsewhere(&mut self, at: usize, blame: Blame, reason: String, now: Time) {
+        self.tasks.held[at].failure.was_late = true;
+        let task = self.tasks.stopping().part_from_run(at);
+        self.tasks.stopwatch.abandon_with_grace(at, LATE_GRACE);
+        self.tasks.holding().take_step(task, Step::Fail(blame, reason), now);
     }
 }

@@ -8,6 +8,7 @@ mod commits;
 mod driver;
 mod early_puts;
 mod escrows;
+mod hangs;
 mod loans;
 mod memory;
 mod notice;

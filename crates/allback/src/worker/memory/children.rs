@@ -180,7 +180,7 @@ fn is_starting(pid: u32) -> bool {
 }
 
 /// The least time for which a process can have existed. The kernel gives its start only in ticks.
-fn age(pid: u32) -> Option<Duration> {
+pub(super) fn age(pid: u32) -> Option<Duration> {
     let ticks = Process::new(pid as i32).ok()?.stat().ok()?.starttime + 1;
     let now = Duration::try_from(clock_gettime(ClockId::Boottime)).ok()?;
     Some(now.saturating_sub(Duration::from_millis(1000 * ticks / procfs::ticks_per_second())))

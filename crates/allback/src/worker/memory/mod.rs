@@ -10,6 +10,7 @@
 
 mod brake;
 mod children;
+mod hangs;
 mod threads;
 mod watch;
 mod will;

@@ -11,6 +11,7 @@ use allback_worker::Call;
 use tokio::runtime;
 
 use super::children::Children;
+use super::hangs::Hangs;
 use super::threads::Threads;
 use super::will::kernel_kills;
 use super::{Gauges, OWN_BYTES, Seat};
@@ -53,7 +54,7 @@ impl Watch {
         let (mut machine, mut asked_at) = (tightest_pool(), Instant::now());
         let (mut used, mut trimmed_at, mut busy_at) = (0, Instant::now(), Instant::now());
         let (mut kills, mut counted_at) = (kernel_kills(), Instant::now());
-        let mut is_first = true;
+        let (mut is_first, mut hangs) = (true, Hangs::default());
         let machine_cores = thread::available_parallelism().map_or(1, |it| it.get() as u32);
         while !self.identity.has_ended() {
             if counted_at.elapsed() >= KILL_MEMORY {
@@ -77,6 +78,9 @@ impl Watch {
             reading.machine = machine.filter(|_| std::mem::take(&mut is_first) || matters);
             let cost = thread_time() - spent;
             let (orders, is_idle) = self.obey(&reading);
+            for (run, hung, way) in hangs.look(&seats, &orders.hold) {
+                self.identity.with(|state, now| state.worker.note_hang(run, hung, way, now));
+            }
             if (orders.is_short || !orders.hold.is_empty()) && trimmed_at.elapsed() >= TRIM_INTERVAL
             {
                 allback_store::release_memory();
