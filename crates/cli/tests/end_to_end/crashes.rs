@@ -19,6 +19,8 @@ enum Poison {
     /// It allocates and asks the worker something at every level, as a real search would.
     Overflow,
     Exit,
+    /// As C code does by `_exit`, which runs no handler.
+    ExitAtOnce,
     /// Sends the signal to its process as a whole.
     Signal,
     OnItsOwnThread,
@@ -48,6 +50,8 @@ impl Task for Poison {
             },
             Poison::Overflow => _ = descend(cx),
             Poison::Exit => std::process::exit(0),
+            // SAFETY: it touches no memory.
+            Poison::ExitAtOnce => unsafe { libc::_exit(0) },
             Poison::Signal => {
                 signal(std::process::id(), libc::SIGABRT);
                 thread::sleep(Duration::from_secs(60));
@@ -128,6 +132,7 @@ fn each_way_of_crashing_fails_its_job_by_name_after_four_to_six_crashes() {
         (Poison::Segfault, "SIGSEGV"),
         (Poison::Overflow, "stack overflow"),
         (Poison::Exit, "exit"),
+        (Poison::ExitAtOnce, "exit"),
         (Poison::Signal, "SIGABRT"),
         (Poison::OnItsOwnThread, "SIGABRT"),
         (Poison::AfterAPause, "SIGABRT"),

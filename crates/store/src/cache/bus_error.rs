@@ -48,7 +48,8 @@ extern "C" fn explain(signal: i32, info: *mut libc::siginfo_t, _: *mut libc::c_v
         let mappings = (0..10_000_000).find_map(|_| MAPPINGS.try_lock());
         if mappings.is_some_and(|all| all.iter().any(|addresses| addresses.contains(&address))) {
             libc::write(libc::STDERR_FILENO, EXPLANATION.as_ptr().cast(), EXPLANATION.len());
-            libc::_exit(1);
+            // A worker takes a call of `_exit` for the crash of a task.
+            libc::syscall(libc::SYS_exit_group, 1);
         }
         if let Some(earlier) = EARLIER_HANDLER.get() {
             libc::sigaction(signal, earlier, std::ptr::null_mut());

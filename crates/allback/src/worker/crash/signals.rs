@@ -113,6 +113,8 @@ pub(super) fn install() -> io::Result<(UnixStream, Duty)> {
                 .for_each(|&(signal, _)| _ = libc::sigaction(signal, &action, ptr::null_mut()));
             libc::atexit(on_exit);
         }
+        #[cfg(all(target_env = "gnu", not(target_feature = "crt-static")))]
+        quick_exits::install();
     }
     let alarm = INSTALLED.wait().alarm.1.try_clone()?;
     WITNESSES.fetch_add(1, SeqCst);
@@ -174,12 +176,44 @@ impl Drop for TaskThread<'_> {
     }
 }
 
-/// Has a task's `_exit` count as its crash. Call it just before: unlike `exit`, that cannot be caught.
+/// Has a task's end of the process count as its crash. Call it just before one that cannot be caught: a system call
+/// of your own, or `_exit` in a program that is linked statically or has this crate in a shared library.
 pub fn report_exit() {
     let culprit = this_thread();
     // The main thread ends the process as a matter of course.
     if !matches!(culprit, Culprit::Thread(id) if id as u32 == std::process::id()) {
         report(Crash { cause: "a call of exit", culprit, pending: None });
+    }
+}
+
+/// These take the place of the C library's, which run no handler. A bank could not tell them from a SIGKILL.
+#[cfg(all(target_env = "gnu", not(target_feature = "crt-static")))]
+mod quick_exits {
+    use libc::c_int;
+
+    // SAFETY: it does what the library's does. In a forked child it reports nothing, and takes no lock.
+    #[unsafe(no_mangle)]
+    extern "C" fn _exit(code: c_int) -> ! {
+        super::report_exit();
+        loop {
+            // SAFETY: the call touches no memory.
+            unsafe { libc::syscall(libc::SYS_exit_group, code) };
+        }
+    }
+
+    // SAFETY: the same.
+    #[unsafe(no_mangle)]
+    extern "C" fn _Exit(code: c_int) -> ! {
+        _exit(code)
+    }
+
+    unsafe extern "C" {
+        fn __cxa_at_quick_exit(handler: extern "C" fn(), library: *const u8) -> c_int;
+    }
+
+    pub fn install() {
+        // SAFETY: the handler takes no arguments, and does not unwind.
+        unsafe { __cxa_at_quick_exit(super::on_exit, std::ptr::null()) };
     }
 }
 
