@@ -37,6 +37,8 @@ pub(super) struct Burst {
     done_bytes: usize,
     /// The child process that does the work of the run, if the thread does not.
     pub process: Option<u32>,
+    /// Whether the run waits for a slot for as long as it takes, once it has left its own.
+    pub needs_slot: bool,
     /// The thread's, once it has started.
     pub brake: Option<Arc<Brake>>,
 }
@@ -50,7 +52,7 @@ impl Burst {
     /// The thread takes on `run`. Its descendants may follow it if `ancestor`, its label, is given.
     pub fn begin(&mut self, run: Run, ancestor: Option<Label>) {
         (self.run, self.ancestor, self.done_bytes) = (Some(run), ancestor, 0);
-        self.process = None;
+        (self.process, self.needs_slot) = (None, false);
         self.stack.clear();
     }
 

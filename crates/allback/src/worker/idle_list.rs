@@ -104,6 +104,7 @@ impl IdleList {
     pub fn dismiss(&self) {
         let mut waiting = self.0.lock();
         waiting.is_dismissed = true;
+        waiting.pauses.drop_futures();
         waiting.asleep.drain(..).for_each(|thread| thread.unpark());
     }
 
@@ -116,10 +117,11 @@ impl IdleList {
     pub fn pause(self: &Arc<Self>, identity: &Arc<Identity>, paused: Paused, pause: Pause) {
         match pause {
             Pause::Until(until, then) => self.0.lock().pauses.add_timed(until, paused, then),
-            Pause::For(future) => {
+            Pause::For(future, cut) => {
+                let number = self.0.lock().pauses.add_awaiting(paused, cut);
                 let (idle_list, identity) = (self.clone(), identity.clone());
                 pause::await_future(future, move |then| {
-                    idle_list.0.lock().pauses.add_over(paused, then);
+                    idle_list.0.lock().pauses.end_awaiting(number, then);
                     identity.with(|_, _| ());
                 });
             }

@@ -182,10 +182,18 @@ impl Worker {
         }
         failure::locate_panics();
         let command = self.restart.take().unwrap_or_else(restart::own_command);
-        tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .build()?
-            .block_on(self.work(options, command))
+        let work = || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            runtime.block_on(self.work(options, command))
+        };
+        if tokio::runtime::Handle::try_current().is_err() {
+            return work();
+        }
+        // Tokio panics if a thread of one runtime drives another.
+        std::thread::scope(|scope| {
+            let driver = large_stack().name("driver".into()).spawn_scoped(scope, work)?;
+            driver.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })
     }
 
     /// Is the whole of a worker's `main`: takes options from flags and the environment, logs to

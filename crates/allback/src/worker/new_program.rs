@@ -1,7 +1,7 @@
-//! How a run learns that its job has been [given another program](crate::Job::retry_with).
+//! How a run gets its job's program, and learns that the job has been [given another](crate::Job::retry_with) or has ended.
 
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use allback_protocol::bound::PROGRAM;
 use allback_protocol::codec;
@@ -9,9 +9,12 @@ use allback_protocol::commit::Request;
 use allback_protocol::goal::GoalKey;
 use allback_worker::{Handles, Outcome};
 
-use crate::{Context, Error, Refusal, TableRef};
+use crate::{Context, Error, Mapped, Refusal, TableRef};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(5);
+/// For so long a run keeps its slot while it fetches its program. The job's next task would need that too, and a task
+/// of another job may keep the slot for hours.
+const FETCH_IN_SLOT: Duration = Duration::from_secs(1);
 
 /// For whoever runs the programs that travel with jobs.
 #[doc(hidden)]
@@ -28,6 +31,29 @@ impl NewProgram<'_> {
             cx.poll_until(|| bounds.has_heard(job))?;
         }
         Ok(cx.best(PROGRAM).and_then(|it| it.as_i64()))
+    }
+
+    /// Gives a test for whether the job has ended, which outlasts the run. It may miss that if asked seldom.
+    pub fn end_of_job(&self) -> impl Fn() -> bool + Send + use<> {
+        let (job, view) = (self.0.job(), self.0.identity.with(|state, _| state.worker.bounds()));
+        move || view.has_just_ended(job)
+    }
+
+    /// Says that the run holds no lock of this process, so that it never goes on without a slot after a wait.
+    pub fn insist_on_slot(&mut self) {
+        self.0.burst.lock().needs_slot = true;
+    }
+
+    /// The bytes of a `program`.
+    pub fn map(&mut self, program: &TableRef) -> Result<Mapped, Error> {
+        let (cx, leave_at) = (&mut *self.0, Instant::now() + FETCH_IN_SLOT);
+        let mut reader = std::mem::take(&mut cx.reader);
+        reader.set_job(cx.job());
+        let is_patient = || Instant::now() < leave_at && !cx.is_cancelled();
+        let mapped = cx.identity.try_map(&mut reader, program);
+        let mapped = mapped.or_else(|| cx.identity.map(&mut reader, program, &is_patient).ok());
+        cx.reader = reader;
+        mapped.map_or_else(|| cx.map_here(program), Ok)
     }
 
     /// The number for a type's `shape`, which is never zero. Banks store it, so it must not change.

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::panic::resume_unwind;
 use std::pin::Pin;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use allback_protocol::mark::Mark;
@@ -15,6 +15,7 @@ use allback_protocol::task::Label;
 use allback_store::Reader;
 use allback_worker::{Effects, Run};
 use tokio::runtime;
+use tokio::sync::Notify;
 
 use super::context::{Context, Gathered, Pause, Then};
 use super::escrow::Doubts;
@@ -48,7 +49,8 @@ impl Context {
         self.ask_to_pause(Pause::Until(until, Box::new(move |cx| then(lent.restore(cx)))))
     }
 
-    /// Like [`Context::after_delay`], but waits for a future, which runs on Tokio and must not block.
+    /// Like [`Context::after_delay`], but waits for a future, which runs on Tokio and must not block. If the run is
+    /// cancelled meanwhile, the future is dropped.
     pub fn after<T: Send + 'static>(
         &mut self,
         future: impl Future<Output = T> + Send + 'static,
@@ -57,14 +59,28 @@ impl Context {
         // A machine that is out of threads is not the task's fault.
         start_futures().inspect_err(|_| self.excuse())?;
         let lent = self.lend()?;
-        self.ask_to_pause(Pause::For(Box::pin(async move {
-            let outcome = tokio::spawn(future).await;
+        let cut = Arc::new(Notify::new());
+        let is_cut = cut.clone().notified_owned();
+        let rest = async move {
+            let mut spawned = tokio::spawn(future);
+            let outcome = tokio::select! {
+                outcome = &mut spawned => outcome,
+                () = is_cut => {
+                    spawned.abort();
+                    spawned.await
+                }
+            };
             Box::new(move |cx: &mut Context| {
                 let cx = lent.restore(cx);
-                // A panic is raised again in the task, to be charged to it by its name.
-                then(outcome.unwrap_or_else(|panic| resume_unwind(panic.into_panic())), cx)
+                match outcome.map_err(|error| error.try_into_panic()) {
+                    Ok(outcome) => then(outcome, cx),
+                    // It is raised again in the task, to be charged to it by its name.
+                    Err(Ok(panic)) => resume_unwind(panic),
+                    Err(Err(_)) => Err(crate::Error::Cancelled.into()),
+                }
             }) as Then
-        })))
+        };
+        self.ask_to_pause(Pause::For(Box::pin(rest), cut))
     }
 
     fn ask_to_pause(&mut self, pause: Pause) -> Result<(), TaskError> {
@@ -121,11 +137,13 @@ pub(super) struct Paused {
     pub took: Duration,
 }
 
-/// The paused runs of one identity, but for those that wait for a future.
+/// The paused runs of one identity.
 #[derive(Default)]
 pub(super) struct Pauses {
     /// By when they end, and then in the order that they began.
     timed: BTreeMap<(Instant, u64), (Paused, Then)>,
+    /// Those that wait for a future, each with what drops that.
+    awaiting: BTreeMap<u64, (Paused, Arc<Notify>)>,
     begun: u64,
     over: VecDeque<(Paused, Then)>,
 }
@@ -136,13 +154,22 @@ impl Pauses {
         self.timed.insert((until, self.begun), (paused, then));
     }
 
-    pub fn add_over(&mut self, paused: Paused, then: Then) {
-        self.over.push_back((paused, then));
+    /// Gives the number for [`Pauses::end_awaiting`].
+    pub fn add_awaiting(&mut self, paused: Paused, cut: Arc<Notify>) -> u64 {
+        self.begun += 1;
+        self.awaiting.insert(self.begun, (paused, cut));
+        self.begun
     }
 
-    /// Ends the timed pauses of the runs that will not count, and leaves out the rest of them. Otherwise
+    pub fn end_awaiting(&mut self, number: u64, then: Then) {
+        self.over.extend(self.awaiting.remove(&number).map(|(paused, _)| (paused, then)));
+    }
+
+    /// Ends the pauses of the runs that will not count, and leaves out the rest of them. Otherwise
     /// each would keep its slot for all of its delay, and be taken for a run that does not return.
     pub fn cut_short(&mut self, is_abandoned: impl Fn(&Run) -> bool) {
+        let awaiting = self.awaiting.values().filter(|(paused, _)| is_abandoned(&paused.run));
+        awaiting.for_each(|(_, cut)| cut.notify_one());
         let abandoned = self.timed.extract_if(.., |_, (paused, _)| is_abandoned(&paused.run));
         self.over.extend(abandoned.map(|(_, (paused, then))| {
             // What it has captured is the user's, and must be dropped on a task's thread.
@@ -152,6 +179,11 @@ impl Pauses {
             };
             (paused, Box::new(end) as Then)
         }));
+    }
+
+    /// No run will resume, since their identity has ended.
+    pub fn drop_futures(&self) {
+        self.awaiting.values().for_each(|(_, cut)| cut.notify_one());
     }
 
     /// When the next timed pause ends.

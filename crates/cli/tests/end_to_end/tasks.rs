@@ -91,9 +91,16 @@ pub fn work(worker: Worker) {
     let from_env =
         WorkerOptions::augment_args(clap::Command::new("worker")).try_get_matches_from(["worker"]);
     if let Ok(matches) = from_env {
-        worker.run(WorkerOptions::from_arg_matches(&matches).unwrap()).unwrap();
+        let run = || worker.run(WorkerOptions::from_arg_matches(&matches).unwrap()).unwrap();
+        if std::env::var_os(IN_TOKIO).is_none() {
+            return run();
+        }
+        tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(async { run() });
     }
 }
+
+/// With this variable, the worker is started as from an async `main`.
+pub const IN_TOKIO: &str = "WORKS_IN_TOKIO";
 
 /// Every task of these tests.
 #[derive(Clone, Serialize, Deserialize)]

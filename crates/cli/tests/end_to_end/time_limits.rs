@@ -28,6 +28,8 @@ pub enum Timed {
     Overrun(Gate),
     /// Waits without a thread, for ever.
     Pending,
+    /// The same for a future that blocks, and so cannot be dropped.
+    Blocked,
     /// Starts a process, and leaves its id in this file.
     Launch(std::path::PathBuf),
     Map(TableRef),
@@ -65,6 +67,9 @@ impl Task for Timed {
                 Timed::Forever.run(cx)?;
             }
             Timed::Pending => cx.after(std::future::pending(), |(), _| Ok(()))?,
+            Timed::Blocked => {
+                cx.after(async { std::thread::sleep(Duration::MAX) }, |(), _| Ok(()))?
+            }
             Timed::Launch(file) => {
                 fs::write(file, Command::new("sleep").arg("600").spawn()?.id().to_string())?
             }
@@ -142,7 +147,7 @@ fn a_task_that_never_returns_restarts_a_worker_that_has_no_supervisor() {
     assert_eq!(outcome(&client, "limited", Timed::Within(50, steps)), ONLY_INSTEAD);
     let launched = fs::read_to_string(turn.path("pid")).unwrap().parse().unwrap();
     eventually("what the task started is gone", || is_gone(launched));
-    assert_eq!(outcome(&client, "paused", Timed::Within(50, vec![Timed::Pending])), ONLY_INSTEAD);
+    assert_eq!(outcome(&client, "paused", Timed::Within(50, vec![Timed::Blocked])), ONLY_INSTEAD);
 
     let gate = Gate::new(&turn, "never opened");
     let cancelled = client.submit("cancelled", &Do::Wait(gate.clone())).unwrap();
@@ -152,6 +157,21 @@ fn a_task_that_never_returns_restarts_a_worker_that_has_no_supervisor() {
     assert_eq!(outcome(&client, "last", Timed::Effects), ONLY_OWN);
     assert!(rejoinings(&client, worker.pid()) >= 3);
     assert_eq!(name(), first_name);
+}
+
+#[test]
+fn an_abandoned_run_that_waits_for_a_future_frees_its_slot_without_a_restart() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--workers 1 --banks 1 --slots 1 ALLBACK_STOP_TIMEOUT=1h");
+    assert_eq!(outcome(&up.client(), "job", Timed::Within(50, vec![Timed::Pending])), ONLY_INSTEAD);
+}
+
+#[test]
+fn a_worker_runs_and_restarts_inside_an_async_main() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--workers 1 --banks 1");
+    let _worker = Process::start(lone_worker(&up).env(crate::tasks::IN_TOKIO, ""));
+    assert_eq!(outcome(&up.client(), "job", Timed::Within(50, vec![Timed::Forever])), ONLY_INSTEAD);
 }
 
 #[test]
