@@ -41,7 +41,7 @@ A model that had not written it found nine regressions within the hour.
 | A mended job of bb87b84a found none of its files. | Without a subfolder, its folders seemed to have stayed in place. The golden job has one. | Both copies must have the same layout. |
 | It read an unmended file, if a task was given the folder itself. | The empty path counted as inside the copy. | It does not. |
 | A prover in `józef/` or `My Proofs/` passed on dead paths. | The submitter's path had become part of its own, and JSON and shells change such signs. | A prover's folder is spelt in plain signs. |
-| A prover waited 10 s for locks that its own earlier tables held. | Only their number had a bound. | It is replaced first if its task's tables would not fit under `ulimit -l`. It still waits once for other tables, or for another limit. |
+| A prover waited 10 s for locks that its own earlier tables held. | Only their number had a bound. | It is replaced first if its task's tables would not fit under `ulimit -l`. It did not at first make room for [the tables that a task puts](bugs/prover-waited-for-its-earlier-locks.md). |
 | `submit_async` held its loop through an outage. | To order a set of tables asks the cluster. | A thread asks first. |
 | A `Program` with its parent folder on `sys.path` failed at any import. | Python lists each such folder. | A placeholder is listed only if it has the name. |
 | A worker in a folder that it may not enter ran no Python. | It could not open that for its tasks' return. | It does without. |

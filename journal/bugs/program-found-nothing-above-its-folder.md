@@ -12,5 +12,5 @@ The outline then listed the doors of other copies that lay near by, and a unit t
 
 **Test.** `test_a_folder_above_the_code_is_not_taken_for_empty`, `test_a_prover_does_not_take_a_folder_above_its_own_for_missing` and `nothing_in_another_jobs_copy_is_outlined`.
 
-**That cost is large in a large project.** A prover of one file, in a checkout whose build had 33,000 names, took 8 s from `submit` to its verdict on an overloaded machine, where it had taken 0.14 s. Each worker makes those placeholders for each job.
-Two end-to-end tests found that out by running out of time, and now each test's folder is a project of its own. To outline only the nearest names would be quick, but `find ../data` would then pass over a large folder in silence.
+**That cost was large in a large project.** A prover of one file, in a checkout whose build had 33,000 names, took 8 s from `submit` to its verdict on an overloaded machine, where it had taken 0.14 s. Each worker makes those placeholders for each job.
+Two end-to-end tests found that out by running out of time, and now each test's folder is a project of its own. To outline only the nearest names would be quick, but `find ../data` would then pass over a large folder in silence. So it now has the nearest names and [the folders that it mentions](../mentioned-folders.md).

@@ -61,24 +61,6 @@ impl Task for Late {
     }
 }
 
-#[derive(Serialize, Deserialize)]
-enum Odd {
-    /// Ends its worker without a word.
-    Exit,
-}
-
-unsafe extern "C" {
-    safe fn _exit(code: i32) -> !;
-}
-
-impl Task for Odd {
-    const NAME: &str = "odd";
-
-    fn run(self, _: &mut Context) -> Result<(), TaskError> {
-        _exit(1)
-    }
-}
-
 fn main() -> ExitCode {
-    Worker::new().task::<Late>().task::<unwritten::Unwritten>().task::<Odd>().main()
+    Worker::new().task::<Late>().task::<unwritten::Unwritten>().main()
 }

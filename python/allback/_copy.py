@@ -12,7 +12,7 @@ import stat
 import subprocess
 from collections.abc import Callable
 from contextlib import suppress
-from importlib.machinery import FileFinder
+from importlib.machinery import FileFinder, SourceFileLoader
 from pathlib import Path
 from typing import Any
 
@@ -77,12 +77,12 @@ def follow_links_in_commands() -> None:
 
 
 class Unlisted(FileFinder):
-    """For a folder on the path that has stayed behind. To list it is a use, so that is left until it has the module."""
+    """For a folder on the path that has stayed behind. To list it may be a use, so that is left until it has the module."""
 
     def __init__(self, path: str) -> None:
-        if not (is_inside(path) and is_absent(path)):
+        if not (is_inside(path) and is_absent(path) and os.path.isdir(path)):
             raise ImportError
-        super().__init__(path)
+        super().__init__(path, (SourceFileLoader, [".py"]))
 
     def find_spec(self, name: str, target: Any = None) -> Any:
         start = os.path.join(self.path, name.rpartition(".")[2])

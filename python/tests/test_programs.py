@@ -5,6 +5,7 @@
 import shutil
 import subprocess
 import sys
+import zipfile
 from pathlib import Path
 
 import pytest
@@ -157,6 +158,32 @@ def test_a_repeat_needs_the_same_folder_and_files_but_a_log_may_grow(bare):
     for folder in "other", "src":
         with pytest.raises(allback.Refused):
             submit(folder)
+
+
+def test_a_package_in_a_zip_file_beside_it_has_its_modules(bare):
+    with zipfile.ZipFile("src/tactics.zip", "w") as zipped:
+        zipped.writestr("tactics/__init__.py", "")
+        zipped.writestr("tactics/ring.py", "")
+    code = """
+        import pkgutil, sys, allback
+        sys.path.append(__file__.replace("zipped.py", "tactics.zip"))
+        import tactics
+        @allback.task
+        def solve(cx): return [it.name for it in pkgutil.iter_modules(tactics.__path__)]
+    """
+    put({"src/zipped.py": code})
+    assert bare.run(allback.Program("src/zipped.py").solve).results == [["ring"]]
+
+
+def test_it_may_have_the_folder_above_it_on_its_path(bare):
+    code = """
+        import importlib.metadata, sys, allback
+        sys.path.insert(0, "..")
+        @allback.task
+        def solve(cx): return len([*importlib.metadata.distributions(name="none")])
+    """
+    put({"project/src/above.py": code, "project/lib/rules.py": "", "project/pyproject.toml": ""})
+    assert bare.run(allback.Program("project/src/above.py").solve).results == [0]
 
 
 def test_the_command_does_not_mend_a_job_whose_set_up_has_arguments(bare):

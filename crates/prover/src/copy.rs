@@ -110,7 +110,7 @@ impl Trial {
     pub fn ensure_unmisled(&self) -> Result<(), Error> {
         match self.witness.iter().try_for_each(Witness::ensure_unmisled) {
             // If it was the import that listed the folder, it does so on the workers too.
-            Err(Error::Walked(_)) => Ok(()),
+            Err(Error::Walked(_) | Error::Unwatched) => Ok(()),
             verdict => verdict,
         }
     }
@@ -293,6 +293,51 @@ mod tests {
             let verdict = verdict(start, script);
             assert!(matches!(verdict, Err(Error::LeftBehind(_))), "{script}: {verdict:?}");
         }
+    }
+
+    #[test]
+    fn every_opening_of_a_placeholder_is_a_use_but_for_a_whole_scan_from_above() {
+        let [start, _] = &starts();
+        for script in ["grep -r 1 ..; grep -r 1 ..", "cat $(find .. -type f)", "tar -cf - .. | wc"]
+        {
+            assert!(verdict(start, script).is_ok(), "{script}");
+        }
+        for script in [
+            "grep -r 1 ..; cat .git/a/b",
+            "cat ../entrance-*/* .git/a/b .git/a/b ../way-*/*",
+            "cat ../entrance-*/* .git/a/b; grep -r 1 ..",
+            "ls ../entrance-*; du .git; cat .git/a/b; ls ../way-*",
+            "grep -r 1 .",
+        ] {
+            let verdict = verdict(start, script);
+            assert!(matches!(verdict, Err(Error::Walked(_) | Error::LeftBehind(_))), "{script}");
+        }
+    }
+
+    #[test]
+    fn a_flood_of_openings_is_no_damage_and_costs_a_run_only_once() {
+        let (place, mut program) = (tempfile::tempdir().unwrap(), program(&starts()[0]));
+        program.add_file("c".into(), b"3".into());
+        let queue = fs::read_to_string("/proc/sys/fs/inotify/max_queued_events").unwrap();
+        let flood = |watcher: &Arc<Watcher>, then: &str| {
+            let copy =
+                Copy::of(&program, &place.path().join(Name::of(b"")), watcher.clone()).unwrap();
+            let witness = Witness::from_now_on(&copy.watch);
+            watcher.paused(|| {
+                let names = ["data/a", "c"].iter().cycle();
+                let names = names.take(queue.trim().parse::<usize>().unwrap() + 2);
+                names.for_each(|it| drop(fs::File::open(copy.top.join(it)).unwrap()));
+                sh(then, &copy.top);
+            });
+            witness.ensure_unmisled()
+        };
+        let first = Watcher::start().unwrap();
+        assert!(matches!(flood(&first, "cat .git/a/b"), Err(Error::Unwatched)));
+        let next = first.successor();
+        assert!(flood(&next, ":").is_ok());
+        let verdict = flood(&next, "cat .git/a/b");
+        assert!(matches!(verdict, Err(Error::LeftBehind(_))), "{verdict:?}");
+        assert!(matches!(flood(&next, CHANGES[10]), Err(Error::Damaged(_))));
     }
 
     #[test]

@@ -68,6 +68,7 @@ impl Program {
         }
         self.bytes = upper.bytes;
         self.behind.extend(upper.behind);
+        self.stayed.extend(upper.stayed);
         Ok(())
     }
 
@@ -246,6 +247,7 @@ impl Program {
     pub(crate) fn leave_behind(&mut self, path: &Path, name: &Path) {
         self.files.entry(name.into()).or_insert_with(|| {
             self.behind.push((path.into(), name.into()));
+            self.stayed.push((path.into(), name.into()));
             File::name_only(Kind::LeftBehind)
         });
     }

@@ -1,20 +1,22 @@
 //! Runs the programs that come with jobs, on a worker whose operator allows that.
 //!
-//! A program is unpacked when its first task comes. Nobody tells a worker that a job is done, so the
-//! files and the provers go once they have not been used for a while.
+//! A program is unpacked when its first task comes. The files and the provers go when its job has ended, or else
+//! once they have not been used for a while.
 
 use std::collections::{BTreeSet, HashMap};
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::thread::Thread;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use allback::{Context, DynamicTask, TableId, TableRef, WorkerId, WorkerOptions};
+use allback::{Context, DynamicTask, NewProgram, TableId, TableRef, WorkerId, WorkerOptions};
 use parking_lot::Mutex;
 
 use crate::copy::{self, Copy, Name};
+use crate::ending::Ending;
 use crate::mending::{self, Lineage, Mended};
 use crate::process::{Launch, Process};
 use crate::program::{self, Program, Start};
@@ -30,6 +32,8 @@ use crate::{Error, run, saved};
 /// An idle prover may keep tables, and those must be freed within 30 s of their job's end.
 const UNUSED_FOR: Duration = Duration::from_secs(15);
 const TIDY_EVERY: Duration = Duration::from_secs(2);
+/// The next job may need a device or a port that an ended job's process has, and on another worker of this machine.
+const LOOK_FOR_ENDS_EVERY: Duration = Duration::from_millis(100);
 
 pub(crate) struct Host {
     /// It is started for the first program.
@@ -46,6 +50,7 @@ pub(crate) struct Host {
     parents: Parents,
     most_starting: u32,
     pub mended: Mended,
+    tidier: OnceLock<Thread>,
 }
 
 /// What a worker knows of a program. It outlasts a copy that is damaged.
@@ -54,6 +59,7 @@ struct InUse {
     /// The lock is held while the program is unpacked, so that its other tasks wait for that.
     unpacked: Mutex<Option<Arc<Unpacked>>>,
     turns: Turns,
+    ending: Arc<Ending>,
 }
 
 struct Idle {
@@ -76,6 +82,7 @@ struct Unpacked {
     has_whole_paths: bool,
     starts: Starts,
     used_at: Mutex<Instant>,
+    ending: Arc<Ending>,
     /// The name of the one that it runs in, unless that is the top or its plan has it.
     folder: Option<PathBuf>,
     /// The folders that have travelled.
@@ -89,7 +96,7 @@ struct Unpacked {
 enum SetUp {
     HasArguments,
     HasNone,
-    /// The command has shipped it, which cannot give any.
+    /// The command has shipped it, or a client with its variables. Neither can give any.
     Unsaid,
 }
 
@@ -109,15 +116,22 @@ impl Host {
             most_idle: 2 * slots + 6,
             parents: Parents::default(),
             mended: Mended::default(),
+            tidier: OnceLock::new(),
             most_starting: Starts::most_for(options),
         });
         Scratch::remove_at_exit();
         let weak = Arc::downgrade(&host);
-        thread::Builder::new().name("programs".into()).spawn(move || {
+        let tidier = thread::Builder::new().name("programs".into()).spawn(move || {
             while weak.upgrade().inspect(|host| host.tidy()).is_some() {
-                thread::sleep(TIDY_EVERY);
+                let began = Instant::now();
+                while let Some(left) = TIDY_EVERY.checked_sub(began.elapsed()) {
+                    let has_any = weak.upgrade().is_some_and(|host| host.release_ended());
+                    // The first run of a program wakes it.
+                    thread::park_timeout(if has_any { LOOK_FOR_ENDS_EVERY } else { left });
+                }
             }
         })?;
+        host.tidier.get_or_init(|| tidier.thread().clone());
         // On a thread of its own, since tidying waits for a program that is being unpacked.
         let weak = Arc::downgrade(&host);
         thread::Builder::new().name("claims".into()).spawn(move || {
@@ -224,8 +238,11 @@ impl Host {
     }
 
     fn take_idle(&self, program: &Arc<Unpacked>, slots: u32) -> Option<Process> {
-        // First, so that a new process finds their memory free.
-        let is_spent = |it: &mut Idle| it.process.spent_at.is_some() || it.process.is_misled();
+        // First, so that a new process finds their memory and their devices free.
+        let is_spent = |it: &mut Idle| {
+            let is_left_over = !Arc::ptr_eq(&it.program, program) && it.program.ending.has_come();
+            it.process.spent_at.is_some() || it.process.is_misled() || is_left_over
+        };
         let spent = Vec::from_iter(self.idle.lock().extract_if(.., is_spent));
         drop(spent);
         let mut idle = self.idle.lock();
@@ -237,8 +254,11 @@ impl Host {
         Some(idle.remove(latest).process)
     }
 
-    fn in_use(&self, table: &TableRef, cx: &Context) -> Arc<InUse> {
-        self.programs.lock().entry((cx.worker(), table.account())).or_default().clone()
+    fn in_use(&self, table: &TableRef, cx: &mut Context) -> Arc<InUse> {
+        let in_use =
+            self.programs.lock().entry((cx.worker(), table.account())).or_default().clone();
+        in_use.ending.note_run(cx);
+        in_use
     }
 
     fn unpacked(
@@ -253,7 +273,7 @@ impl Host {
             return Ok(program.clone());
         }
         // Without the lock: while this waits, its slot may go to a task that then needs that.
-        let bytes = cx.map_here(table)?;
+        let bytes = NewProgram(cx).map(table)?;
         let mut unpacked = in_use.unpacked.lock();
         if let Some(program) = &*unpacked {
             return Ok(program.clone());
@@ -263,18 +283,19 @@ impl Host {
                 cx.excuse();
             }
         })?;
-        let made = self.unpack(program, &folder);
+        self.tidier.get().inspect(|it| it.unpark());
+        let made = self.unpack(program, &folder, in_use.ending.clone());
         let made = made.map_err(|cause| Error::Unpack { folder, cause });
         Ok(unpacked.insert(Arc::new(made.inspect_err(|_| cx.excuse())?)).clone())
     }
 
     fn watcher(&self) -> io::Result<Arc<Watcher>> {
         let mut watcher = self.watcher.lock();
-        let started = watcher.clone().map_or_else(Watcher::start, Ok);
+        let started = watcher.clone().map_or_else(Watcher::start, |it| Ok(it.successor()));
         Ok(watcher.insert(started.map_err(watch::explain_limits)?).clone())
     }
 
-    fn unpack(&self, program: Program, path: &Path) -> io::Result<Unpacked> {
+    fn unpack(&self, program: Program, path: &Path, ending: Arc<Ending>) -> io::Result<Unpacked> {
         self.places.lock().extend(path.parent().map(PathBuf::from));
         let copy = Copy::of(&program, path, self.watcher()?)?;
         let folders = program.folders().into_iter().filter(|it| program.has(it));
@@ -292,7 +313,7 @@ impl Host {
         let prefix = (is_own && program.has_whole_paths()).then(|| bytes(real));
         let set_up = match program.files.get(Path::new(program::ARGUMENTS)) {
             Some(file) if !file.bytes.is_empty() => SetUp::HasArguments,
-            None if program.folder().is_some() => SetUp::Unsaid,
+            None if program.folder().is_some() || is_clients => SetUp::Unsaid,
             _ => SetUp::HasNone,
         };
         let has_clients_keys = program.files.contains_key(Path::new(program::CLIENTS_KEYS));
@@ -334,10 +355,27 @@ impl Host {
             has_whole_paths: program.has_whole_paths(),
             starts,
             used_at,
+            ending,
             folder,
             folders,
             copy,
         })
+    }
+
+    /// Ends the processes of the jobs that have ended, and removes their copies. Says whether any copy is left.
+    fn release_ended(&self) -> bool {
+        let is_over = |it: &mut Idle| it.program.ending.has_come() && !it.process.has_last_words();
+        let ending = Vec::from_iter(self.idle.lock().extract_if(.., is_over));
+        drop(ending);
+        let mut has_any = false;
+        for in_use in Vec::from_iter(self.programs.lock().values().cloned()) {
+            let mut unpacked = in_use.unpacked.try_lock();
+            let is_over = |it: &mut Arc<_>| in_use.ending.has_come() && Arc::strong_count(it) == 1;
+            let over = unpacked.as_mut().and_then(|it| it.take_if(is_over));
+            has_any |= unpacked.is_none_or(|it| it.is_some());
+            drop(over);
+        }
+        has_any
     }
 
     fn tidy(&self) {
@@ -357,7 +395,9 @@ impl Host {
         let is_over = |in_use: &Arc<InUse>| {
             let is_unused =
                 |program: &Arc<_>| Arc::strong_count(program) == 1 && is_unused(program);
-            Arc::strong_count(in_use) == 1 && in_use.unpacked.lock().as_ref().is_none_or(is_unused)
+            Arc::strong_count(in_use) == 1
+                && !in_use.ending.has_come_within(UNUSED_FOR)
+                && in_use.unpacked.lock().as_ref().is_none_or(is_unused)
         };
         let over: Vec<_> = self.programs.lock().extract_if(|_, it| is_over(it)).collect();
         drop(over);
@@ -374,7 +414,8 @@ impl Host {
 impl InUse {
     fn forget_if_spoilt(&self) {
         let spoilt = self.unpacked.lock().take_if(|it| it.copy.watch.is_spoilt());
-        spoilt.inspect(|it| it.copy.folder.discard());
+        // A new watch finds any change that this one has missed, and the other workers' runs go on.
+        spoilt.filter(|it| it.copy.watch.has_seen_damage()).inspect(|it| it.copy.folder.discard());
     }
 }
 
@@ -440,7 +481,9 @@ impl Unpacked {
 fn a_path_into_a_copy_with_its_folder_at_the_top_is_left_for_python_to_move() {
     let host = Host::start(None, &WorkerOptions::new(allback::ClientOptions::new([""]))).unwrap();
     let folder = tempfile::tempdir().unwrap();
-    let unpack = |program| host.unpack(program, &copy::place().join(Name::random())).unwrap();
+    let unpack = |program| {
+        host.unpack(program, &copy::place().join(Name::random()), Arc::default()).unwrap()
+    };
     let earlier = unpack(Program::new(Start::Python(Vec::new())));
     let path = earlier.copy.top.join("a.cnf").into_os_string().into_vec();
     let mut task = DynamicTask { arguments: path.clone(), ..DynamicTask::json("solve", "") };
@@ -449,10 +492,23 @@ fn a_path_into_a_copy_with_its_folder_at_the_top_is_left_for_python_to_move() {
 }
 
 #[test]
+fn a_task_whose_set_up_has_arguments_does_not_move_to_a_clients_program() {
+    let host = Host::start(None, &WorkerOptions::new(allback::ClientOptions::new([""]))).unwrap();
+    let [earlier, clients] = [program::ARGUMENTS, program::LAUNCH].map(|name| {
+        let mut program = Program::new(Start::Python(Vec::new()));
+        program.add_file(name.into(), b"1".into());
+        host.unpack(program, &copy::place().join(Name::random()), Arc::default()).unwrap()
+    });
+    let moved = clients.take_over(&mut DynamicTask::json("solve", ""), &earlier);
+    assert!(matches!(moved, Err(Error::Misfit(_))));
+}
+
+#[test]
 fn a_shortage_is_no_fault_of_a_program() {
     let host = Host::start(None, &WorkerOptions::new(allback::ClientOptions::new([""]))).unwrap();
     let program = Program::new(Start::Command(vec!["./prover".into()]));
-    let program = host.unpack(program, &copy::place().join(Name::random())).unwrap();
+    let program =
+        host.unpack(program, &copy::place().join(Name::random()), Arc::default()).unwrap();
     let is_blamed = |number| program.is_to_blame_for(&io::Error::from_raw_os_error(number));
     assert_eq!([libc::EAGAIN, libc::ENOMEM, libc::EMFILE].map(is_blamed), [false; 3]);
     assert_eq!([libc::ENOEXEC, libc::ENOENT].map(is_blamed), [true; 2]);

@@ -12,9 +12,11 @@
 //!  links      what becomes of the links among them
 //!  pem        knowing a private key among them
 //!  outline    what it says of those that stay behind
+//!  mentions   which of those a task may come to
 //!  saved      their formats in a table, that of each release
 //!  copy       unpacking them on a worker
 //!  host       running tasks there, and removing what is no longer used
+//!  ending     when that is
 //!  mending    a new program for a job that runs
 //!  scratch    the folders for that
 //!  watch      noticing that a copy has been changed, or what has stayed behind has been used
@@ -38,6 +40,7 @@ mod archive;
 mod child;
 mod claim;
 mod copy;
+mod ending;
 mod family;
 mod gather;
 mod grace;
@@ -46,6 +49,7 @@ mod idle;
 mod installed;
 mod links;
 mod mending;
+mod mentions;
 mod message;
 mod outline;
 mod output;
@@ -74,7 +78,7 @@ use std::io;
 use std::os::fd::IntoRawFd;
 use std::path::PathBuf;
 
-use allback::{Context, DynamicTask, Worker, WorkerOptions};
+use allback::{Context, DynamicTask, NewProgram, Worker, WorkerOptions};
 
 #[doc(hidden)]
 pub use self::copy::Trial;
@@ -178,6 +182,7 @@ pub fn allow_programs(
     ensure_callers_are_known()?;
     let host = Host::start(memory, options)?;
     let run = move |task, cx: &mut Context| {
+        NewProgram(cx).insist_on_slot();
         Ok(host.mended.run(task, cx, |task, earlier, cx| host.run(task, earlier, cx))?)
     };
     Ok(for_provers(worker, options).dynamic_task(DynamicTask::SHIPPED, run))
@@ -271,6 +276,11 @@ pub enum Error {
          which has not travelled: keep scanners and walks that skip folders away from it, or submit with ALLBACK_PROGRAM_DIR set to another place"
     )]
     Walked(String),
+    /// The kernel has dropped news of the job's copy, as it does while a worker is paused. The task runs again.
+    #[error(
+        "the run does not count, since its worker may have missed a use of the job's copy: raise fs.inotify.max_queued_events"
+    )]
+    Unwatched,
     /// A task that is said to be shipped refers to no program.
     #[error("the task came without its program")]
     NoProgram,
@@ -328,13 +338,13 @@ pub enum Killer {
     OwnLimit,
     /// Another process has, or the kernel for lack of memory.
     Outsider,
-    /// A script has passed the signal on as its exit code, and may have sent it itself.
+    /// A wrapper has passed the signal on as its exit code, or has died of it with its children. It may have sent it itself.
     Unknown,
 }
 
 /// A task that has been excused so often is charged for a kill by an [unknown](Killer::Unknown) sender.
 const DOUBTFUL_KILLS: u8 = 16;
-/// Likewise for a walk, which may be its own, or may come too often for it ever to finish.
+/// Likewise for a walk or a flood of events, which may be its own, or may come too often for it ever to finish.
 const DOUBTFUL_WALKS: u8 = 16;
 
 impl Error {
@@ -356,7 +366,7 @@ impl Error {
         }
         let is_excused = match self {
             Error::Ended { killer: Killer::Unknown, .. } => cx.excused_runs() < DOUBTFUL_KILLS,
-            Error::Walked(_) => cx.excused_runs() < DOUBTFUL_WALKS,
+            Error::Walked(_) | Error::Unwatched => cx.excused_runs() < DOUBTFUL_WALKS,
             Error::Worker(allback::Error::Cancelled)
             | Error::Ended { killer: Killer::Outsider, .. }
             | Error::Unfit(_) => true,

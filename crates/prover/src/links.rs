@@ -4,7 +4,7 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use crate::gather::is_code;
+use crate::gather::{is_code, name_of, with_real_folder};
 use crate::program::{File, Kind, Program};
 
 /// What the submitter knows of them.
@@ -55,6 +55,15 @@ impl Program {
             self.files.insert(name.into(), link);
         }
         is_free
+    }
+
+    /// Adds the links on the way to this `path`, whose target has travelled under its real one.
+    pub(crate) fn add_links_to(&mut self, path: &Path) {
+        for link in path.ancestors().skip(1).filter(|it| it.is_symlink()) {
+            if let (Ok(own), Ok(target)) = (with_real_folder(link), link.canonicalize()) {
+                self.link(name_of(&own), name_of(&target), true);
+            }
+        }
     }
 
     /// The name that this one comes to when each link in it is followed.

@@ -20,6 +20,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use allback::{Context, Lent, MAX_PAYLOAD_BYTES, Mapped, TableId, TableRef};
+use parking_lot::Mutex;
 use rustix::event::epoll;
 use rustix::io::Errno;
 use rustix::net::{
@@ -107,7 +108,9 @@ pub(crate) struct Process {
     pub kept: Vec<TableRef>,
     /// The copies on disk that it was given. Nothing shows for sure that none of its processes maps one any more.
     pub lent: Vec<(TableId, Lent)>,
-    /// The same for the files on disk that have stood in for tables.
+    /// How many of those it had before its last run.
+    lent_earlier: usize,
+    /// The same as `lent` for the files on disk that have stood in for tables.
     pub stand_ins: Vec<StandIn>,
     /// Where its relative paths start.
     pub folder: PathBuf,
@@ -145,17 +148,36 @@ impl Process {
     }
 
     /// Has the copies on disk that it was given watched, while the result lives. If one can no longer be, or they
-    /// would leave no room for the `next` task's tables, it must be given no more tasks.
-    pub fn watch_mappings(&self, next: &[TableRef]) -> Option<Vec<Mapped>> {
+    /// would leave no room for the tables of the `next` task, it must be given no more tasks.
+    ///
+    /// That task is taken to put or find as many new tables as the last one did. Those of the last prover that has had
+    /// to go for this are `familiar` and not new, or one that always finds the same library would never be kept.
+    pub fn watch_mappings(
+        &mut self,
+        next: &[TableRef],
+        familiar: &Mutex<Vec<TableId>>,
+    ) -> Option<Vec<Mapped>> {
         if self.lent.len() + self.stand_ins.len() > MOST_GUARDED {
             return None;
         }
         let watched: Vec<_> = self.lent.iter().map(|it| it.1.watch()).collect::<Option<_>>()?;
-        let new = next.iter().filter(|it| self.lent.iter().all(|old| old.0 != it.account()));
+        if watched.is_empty() {
+            return Some(watched);
+        }
+        let mut familiar = familiar.lock();
+        let given = next.iter().filter(|it| self.lent.iter().all(|old| old.0 != it.account()));
+        let is_new =
+            |id: &TableId| !familiar.contains(id) && next.iter().all(|it| it.account() != *id);
+        let of_last_run = self.lent.iter().zip(&watched).skip(self.lent_earlier);
+        let found: u64 = of_last_run.filter(|it| is_new(&it.0.0)).map(|it| it.1.len() as u64).sum();
         let held = watched.iter().map(|it| it.len() as u64).sum();
-        let limit = || getrlimit(Resource::Memlock).current.unwrap_or(u64::MAX);
-        (held == 0 || !is_in_the_way(held, new.map(TableRef::len).sum(), limit()))
-            .then_some(watched)
+        let limit = getrlimit(Resource::Memlock).current.unwrap_or(u64::MAX);
+        if is_in_the_way(held, found.max(given.map(TableRef::len).sum()), limit) {
+            *familiar = self.lent.iter().map(|it| it.0).collect();
+            return None;
+        }
+        self.lent_earlier = self.lent.len();
+        Some(watched)
     }
 
     /// Starts a prover, perhaps for a task of some type, and hears which types it knows. It ends with
@@ -396,6 +418,7 @@ impl Process {
             slots,
             kept: Vec::new(),
             lent: Vec::new(),
+            lent_earlier: 0,
             stand_ins: Vec::new(),
             folder: launch.folder.clone().unwrap_or_default(),
             temporary,
@@ -445,7 +468,7 @@ impl Process {
         if is_cancelled() {
             return Err(allback::Error::Cancelled.into());
         }
-        self.ensure_unmisled()?;
+        self.witness.iter().try_for_each(Witness::look)?;
         let exceeded =
             self.memory.filter(|&most| allback::family_memory(self.pid(), most / 256) > most);
         // Only now, since that may have taken longer than the time between two looks.
@@ -463,6 +486,11 @@ impl Process {
         self.witness.as_ref().is_some_and(Witness::has_objection)
     }
 
+    /// Whether it is spent, and may still be saying why.
+    pub fn has_last_words(&self) -> bool {
+        self.spent_at.is_some() && !self.is_due_to_end() && !self.has_exited()
+    }
+
     /// Whether it is spent, and has had a moment for its last words.
     pub fn is_due_to_end(&self) -> bool {
         self.spent_at.is_some_and(|it| it.elapsed() > 2 * DYING)
@@ -477,6 +505,8 @@ impl Process {
         while !(self.has_exited() && self.stderr.has_ended()) && began.elapsed() < DYING {
             thread::sleep(Duration::from_micros(200));
         }
+        // So ends a wrapper that kills its whole group, as `timeout -s KILL` does.
+        let may_be_own = self.is_wrapper && self.stderr.has_ended();
         let has_run_out = self.child.has_run_out_of_cpu_time();
         let (status, own, passed_on) = match self.has_exited().then(|| self.kill()) {
             Some(Ok(status)) => {
@@ -492,7 +522,7 @@ impl Process {
             Some(libc::SIGKILL) if has_run_out => Killer::OwnLimit,
             Some(libc::SIGXCPU) => Killer::OwnLimit,
             Some(libc::SIGKILL | libc::SIGTERM | libc::SIGINT | libc::SIGHUP) => {
-                if passed_on.is_some() { Killer::Unknown } else { Killer::Outsider }
+                if passed_on.is_some() || may_be_own { Killer::Unknown } else { Killer::Outsider }
             }
             _ => Killer::Nobody,
         };
@@ -555,4 +585,18 @@ fn earlier_tables_give_way_only_to_one_that_they_keep_from_its_lock() {
         cases.map(|it| is_in_the_way(it.0 << 20, it.1 << 20, it.2 << 20)),
         [true, false, false, false]
     );
+}
+
+#[test]
+fn a_wrapper_that_dies_with_its_children_may_have_killed_itself() {
+    for (target, killer) in [("0", Killer::Unknown), ("$$", Killer::Outsider)] {
+        let script = format!("sleep 1000 & echo allback 2 work; read -r _; kill -KILL {target}");
+        let command = ["sh", "-c", &script].map(OsString::from).into();
+        let (variables, memory, folder, watch, is_own) = Default::default();
+        let launch =
+            Launch { command, variables, memory, cores_per_slot: 1, folder, watch, is_own };
+        let mut process = Process::start(&launch, None).unwrap();
+        let ended = process.say(&[], &|| false).and_then(|()| process.hear_any(&|| false));
+        assert!(matches!(ended, Err(Error::Ended { killer: it, .. }) if it == killer), "{ended:?}");
+    }
 }

@@ -13,6 +13,7 @@ use serde_bytes::Bytes;
 use crate::Error;
 use crate::gather::{name_of, unreadable, with_real_folder};
 use crate::links::Links;
+use crate::mentions::Mentions;
 
 /// The submitter has all of a program in memory, and so has each worker as it unpacks it.
 pub(crate) const MAX_PROGRAM_BYTES: u64 = 1 << 30;
@@ -45,6 +46,11 @@ pub struct Program {
     /// The path and the name of each entry that has stayed behind, and has yet to be outlined.
     #[serde(skip)]
     pub(crate) behind: Vec<(PathBuf, PathBuf)>,
+    /// The same for all that have stayed behind, outlined or not.
+    #[serde(skip)]
+    pub(crate) stayed: Vec<(PathBuf, PathBuf)>,
+    #[serde(skip)]
+    pub(crate) mentions: Mentions,
     /// Whether all entries of the outermost folder are here. That has no name among the files.
     #[serde(skip)]
     pub(crate) has_top: bool,
@@ -112,8 +118,8 @@ pub struct Shipped {
 impl Program {
     /// One without files so far.
     pub fn new(start: Start) -> Program {
-        let (files, behind, links) = Default::default();
-        Program { start, files, bytes: 0, behind, has_top: false, links }
+        let (files, behind, stayed, mentions, links) = Default::default();
+        Program { start, files, bytes: 0, behind, stayed, mentions, has_top: false, links }
     }
 
     /// An executable, a folder of Python, or a Python file with its [surroundings](Program::add_surroundings).
@@ -142,6 +148,7 @@ impl Program {
         program.add(&file, name_of(&file))?;
         data.iter().try_for_each(|it| program.add_in_place(&with_real_folder(it)?))?;
         program.add_surroundings(folder, name_of(folder))?;
+        data.iter().for_each(|it| program.add_links_to(it));
         program.count_surroundings();
         program.outline_around(folder).map(|()| program)
     }
@@ -176,7 +183,7 @@ impl Program {
             let way = name
                 .iter()
                 .take(shared)
-                .map(|it| String::from_iter(it.as_bytes().iter().map(plain)));
+                .map(|it| shortened(it.as_bytes().iter().map(plain).collect()));
             let mut new = PathBuf::from_iter(way);
             new.extend(name.iter().skip(shared).chain(is_folder(name).then_some(OsStr::new(""))));
             new
@@ -200,7 +207,7 @@ impl Program {
     }
 
     /// Adds a file for the worker, which is no part of the digest.
-    fn add_note(&mut self, name: &str, bytes: &[u8]) {
+    pub(crate) fn add_note(&mut self, name: &str, bytes: &[u8]) {
         self.files
             .insert(name.into(), File { bytes: bytes.into(), ..File::name_only(Kind::Plain) });
     }
@@ -343,6 +350,12 @@ pub(crate) fn take_from(task: &mut DynamicTask) -> Result<Vec<TableRef>, Error> 
     Ok(task.tables.split_off(first.ok_or(Error::NoProgram)?))
 }
 
+/// No disk takes a name of over 255 bytes.
+fn shortened(name: String) -> String {
+    let digest = || blake3::hash(name.as_bytes()).to_hex();
+    if name.len() > 255 { format!("{}-{}", &name[..30], &digest()[..16]) } else { name }
+}
+
 /// A file's name need not be UTF-8, as serde demands of a path. One that is has the same encoding either way.
 mod by_bytes {
     use serde::{Deserializer, Serializer};
@@ -388,9 +401,9 @@ mod tests {
         let program = Program::at(folder).unwrap();
         let files =
             program.files.iter().filter(|(name, it)| it.has_travelled() && !is_folder(name));
-        let names = files
-            .map(|it| it.0)
-            .filter(|it| ![FOLDER, CLIENTS_KEYS].map(Path::new).contains(&it.as_path()));
+        let names = files.map(|it| it.0).filter(|it| {
+            ![FOLDER, CLIENTS_KEYS, crate::outline::LISTABLE].map(Path::new).contains(&it.as_path())
+        });
         let names = names.map(|it| it.strip_prefix(program.folder().unwrap()).unwrap_or(it));
         names.map(|name| name.display().to_string()).collect()
     }
@@ -454,6 +467,27 @@ mod tests {
         let own = program.unpack(there.path()).unwrap().join(program.folder().unwrap());
         assert!(own.ends_with("j_c3_b3zef/My_20Proofs"));
         assert_eq!(["a b/c", "link"].map(|it| fs::read(own.join(it)).unwrap()), [b"1"; 2]);
+    }
+
+    #[test]
+    fn a_provers_folder_may_have_a_long_name_in_any_alphabet() {
+        let name = "Доказательства".repeat(4);
+        let (top, there) = (folder_with(&[(&format!("{name}/a"), "1")]), folder_with(&[]));
+        let program = Program::at(&top.path().join(name)).unwrap();
+        let program = program.started_by(Start::Command(vec!["sh".into()]));
+        let own = program.unpack(there.path()).unwrap().join(program.folder().unwrap());
+        assert_eq!(fs::read(own.join("a")).unwrap(), b"1");
+    }
+
+    #[test]
+    fn data_is_found_by_the_link_through_which_it_was_named() {
+        let top = folder_with(&[("store/hard/a", "1"), ("src/a.py", "")]);
+        let (src, there) = (top.path().join("src"), folder_with(&[]));
+        std::os::unix::fs::symlink("../store", src.join("problems")).unwrap();
+        fs::File::create(src.join("large")).unwrap().set_len(40 << 20).unwrap();
+        let program = Program::at_with(&src.join("a.py"), &[src.join("problems/hard")]).unwrap();
+        let own = program.unpack(there.path()).unwrap().join(program.folder().unwrap());
+        assert_eq!(fs::read(own.join("problems/hard/a")).unwrap(), b"1");
     }
 
     #[test]

@@ -53,7 +53,9 @@ pub(crate) fn in_prover(
             Err(error) => return (Err(error), None),
         };
         cx.runs_in(process.pid());
-        let Some(_watched) = process.watch_mappings(&task.tables) else { continue };
+        let Some(_watched) = process.watch_mappings(&task.tables, &starts.familiar) else {
+            continue;
+        };
         let mut grace = Grace::new(&starts.habits, &task.name, &mut process, program.is_some());
         let result = converse(&mut process, task, program, &mut grace, cx);
         let is_spared = matches!(

@@ -1,12 +1,15 @@
 //! Tells a whole walk from above a copy, as by `du`, from a task's listing of a placeholder.
 //!
 //! Two empty folders lie on either side of the copy's files. A walk that goes in by the **entrance** and out by the
-//! **way out** lists each placeholder once, so a task's listing is one too many. See journal/writes-and-walks.md.
+//! **way out** lists each placeholder once, so a task's listing is one too many. Each has a **bait**, a file by
+//! which a scanner's openings are told from a task's in the same way. See journal/writes-and-walks.md.
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fs, io};
+
+use rustix::process::{Resource, getrlimit};
 
 use crate::copy::FILES;
 
@@ -16,6 +19,16 @@ const DOORS: [&str; 2] = ["entrance", "way-out"];
 const NAMES: usize = 256;
 /// A walk that pauses for longer is over.
 const PAUSE: Duration = Duration::from_secs(5);
+/// So is one that has taken this long, since no run's answer counts meanwhile.
+const LONGEST: Duration = Duration::from_secs(60);
+const BAIT: &str = "bait";
+
+/// What a walk does to placeholders. A scanner makes a walk of each kind, together or one after the other.
+#[derive(Clone, Copy)]
+pub(crate) enum Way {
+    ListsFolders,
+    OpensFiles,
+}
 
 /// Before the files are made in `folder`, for a disk that lists by age.
 pub(crate) fn prepare(folder: &Path) {
@@ -39,16 +52,30 @@ pub(crate) fn doors(folder: &Path) -> io::Result<[Option<PathBuf>; 2]> {
     Ok([find(DOORS[0], true)?, find(DOORS[1], false)?])
 }
 
+/// The bait in this `door`. It has the `len` of the largest placeholder, so that no scanner takes it that skips such files.
+pub(crate) fn bait(door: &Path, len: u64) -> PathBuf {
+    let (path, most) = (door.join(BAIT), getrlimit(Resource::Fsize).current.unwrap_or(len));
+    // Another worker may have made it.
+    _ = fs::File::create_new(&path).and_then(|it| it.set_len(len.min(most)));
+    path
+}
+
 /// A walk that has gone in.
 pub(crate) struct Walk {
     listed: HashSet<String>,
     first: Option<String>,
+    pub began: Instant,
     heard_at: Instant,
 }
 
 impl Walk {
     pub fn begin() -> Walk {
-        Walk { listed: HashSet::new(), first: None, heard_at: Instant::now() }
+        Walk {
+            listed: HashSet::new(),
+            first: None,
+            began: Instant::now(),
+            heard_at: Instant::now(),
+        }
     }
 
     /// Says whether this can be the walk's own listing. It is one that goes on, unless it `is_new`.
@@ -64,7 +91,7 @@ impl Walk {
     }
 
     pub fn is_stale(&self) -> bool {
-        self.heard_at.elapsed() > PAUSE
+        self.heard_at.elapsed() > PAUSE || self.began.elapsed() > LONGEST
     }
 
     /// The first placeholder that it has listed. Until it proves whole, that may have been a task.

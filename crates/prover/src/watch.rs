@@ -10,8 +10,8 @@ use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
@@ -22,7 +22,7 @@ use rustix::fs::inotify::{Event, ReadFlags, WatchFlags};
 use crate::Error;
 use crate::outline::IGNORE;
 use crate::program::{File, Kind, Program, is_folder};
-use crate::walks::{self, Walk};
+use crate::walks::{self, Walk, Way};
 use crate::watcher::{Listener, Watcher};
 use crate::wire::{WIRES, Wire};
 use crate::writes::{self, Writes};
@@ -50,7 +50,7 @@ pub(crate) struct Watch {
     origin: &'static Path,
     seen: Arc<Seen>,
     watcher: Arc<Watcher>,
-    watches: Vec<i32>,
+    watches: Vec<(Arc<Watcher>, i32)>,
     links: Vec<PathBuf>,
     wire: Option<Wire>,
     writes: Option<Arc<Writes>>,
@@ -63,8 +63,11 @@ struct Seen {
     last: Mutex<Option<(String, Instant)>>,
     /// What was changed first, in words.
     damage: OnceLock<String>,
-    walk: Mutex<Option<Walk>>,
-    /// When a door was last listed, but for the end of a whole walk.
+    /// Whether the kernel has dropped events.
+    has_overflowed: AtomicBool,
+    /// One for each [`Way`].
+    walks: [Mutex<Option<Walk>>; 2],
+    /// When a door was last passed, but for the end of a whole walk.
     walked_at: Mutex<Option<Instant>>,
 }
 
@@ -98,18 +101,11 @@ impl Watch {
         };
         // Other workers' drafts come and go in it.
         watch.add(folder, WatchFlags::MOVE_SELF, |_, _| {})?;
-        let all = program.files.values().filter(|it| it.kind == Kind::FolderLeftBehind).count();
-        for (path, is_entrance) in walks::doors(folder)?.iter().zip([true, false]) {
-            let Some(path) = path else { continue };
-            watch.on_listing(path, move |seen, is_new| {
-                if is_new {
-                    seen.note_door(is_entrance, all);
-                }
-            })?;
-        }
+        watch.for_walks(program, folder)?;
         watch.for_changes(program)?;
         watch.for_writes(program, folder)?;
         watch.for_earlier_additions(program);
+        let listable = program.listable();
         for (name, file) in &program.files {
             let (path, shown) = (top.join(name), watch.shown(name));
             // It may have been changed before this worker came to watch it.
@@ -121,15 +117,16 @@ impl Watch {
                 Kind::LeftBehind | Kind::FileLeftBehind { .. } if path.is_symlink() => {
                     watch.links.push(name.into())
                 }
-                Kind::FileLeftBehind { .. } => {
-                    watch.add(&path, WatchFlags::OPEN, move |seen, event| {
-                        if event.events().contains(ReadFlags::OPEN) {
-                            seen.note_use(&shown);
-                        }
-                    })?
-                }
-                Kind::FolderLeftBehind => watch
-                    .on_listing(&path, move |seen, is_new| seen.note_listing(&shown, is_new))?,
+                Kind::FileLeftBehind { len, .. } => watch.on_opening(&path, move |seen| {
+                    // Some scanners open no empty file, and that misleads nobody.
+                    if len > 0 || seen.walks[Way::OpensFiles as usize].lock().is_none() {
+                        seen.note_look(Way::OpensFiles, &shown, true);
+                    }
+                })?,
+                Kind::FolderLeftBehind if listable.contains(&name.as_path()) => {}
+                Kind::FolderLeftBehind => watch.on_listing(&path, move |seen, is_new| {
+                    seen.note_look(Way::ListsFolders, &shown, is_new)
+                })?,
                 _ => {}
             }
         }
@@ -140,18 +137,26 @@ impl Watch {
         Ok(watch)
     }
 
-    /// Whether no run in this copy can count any more.
+    /// Whether no run under this watch can count any more.
     pub fn is_spoilt(&self) -> bool {
+        self.has_seen_damage() || self.seen.has_overflowed.load(SeqCst)
+    }
+
+    pub fn has_seen_damage(&self) -> bool {
         self.seen.damage.get().is_some()
     }
 
-    /// When this returns, each use and each change that came before the call has been noted.
-    fn catch_up(&self) {
+    /// Waits until each walk that has come to a placeholder has proved whole, or has been noted as a use.
+    fn await_walks(&self) {
         self.watcher.catch_up();
         while self.seen.has_a_walk_in_doubt() {
             thread::sleep(Duration::from_millis(1));
             self.watcher.catch_up();
         }
+    }
+
+    /// Notes the uses and changes that inotify does not report.
+    fn look_for_silent_ones(&self) {
         if let Some(path) = self.writes.as_ref().and_then(|it| it.check(|| self.watcher.catch_up()))
         {
             self.seen.note_damage(&self.shown(path));
@@ -173,6 +178,27 @@ impl Watch {
         if !self.top.symlink_metadata().is_ok_and(|it| it.ino() == self.top_inode) {
             self.seen.note_damage(UNKNOWN);
         }
+    }
+
+    fn for_walks(&mut self, program: &Program, folder: &Path) -> io::Result<()> {
+        let folders = program.files.values().filter(|it| it.kind == Kind::FolderLeftBehind).count();
+        let folders = folders.saturating_sub(program.listable().len());
+        let lens = Vec::from_iter(program.files.values().filter_map(|it| match it.kind {
+            Kind::FileLeftBehind { len: len @ 1.., .. } => Some(len),
+            _ => None,
+        }));
+        let (files, largest) = (lens.len(), lens.into_iter().max().unwrap_or(1));
+        for (door, is_entrance) in walks::doors(folder)?.iter().zip([true, false]) {
+            let Some(door) = door else { continue };
+            let note = move |seen: &Seen| seen.note_door(Way::OpensFiles, is_entrance, files);
+            self.on_opening(&walks::bait(door, largest), note)?;
+            self.on_listing(door, move |seen, is_new| {
+                if is_new {
+                    seen.note_door(Way::ListsFolders, is_entrance, folders);
+                }
+            })?;
+        }
+        Ok(())
     }
 
     fn for_changes(&mut self, program: &Program) -> io::Result<()> {
@@ -201,13 +227,22 @@ impl Watch {
     fn for_writes(&mut self, program: &Program, folder: &Path) -> io::Result<()> {
         let files = program.files.iter().filter(|it| has_contents(it.0, it.1));
         let writes = Arc::new(Writes::of(folder, files.map(|it| self.top.join(it.0))));
-        let own = writes.clone();
-        self.add(folder, WatchFlags::CREATE, move |_, event| {
+        let (own, watcher) = (writes.clone(), self.watcher.clone());
+        let of_openings = watcher.for_openings.as_ref().unwrap_or(&watcher);
+        let listen = move |event: &Event| {
             if event.events().contains(ReadFlags::CREATE) {
                 event.file_name().into_iter().for_each(|it| own.note_entry(it));
             }
-        })?;
+        };
+        self.listen(of_openings, folder, WatchFlags::CREATE, Box::new(listen))?;
         for (file, path) in writes.paths().enumerate() {
+            let own = writes.clone();
+            let listen = move |event: &Event| {
+                if event.events().intersects(ReadFlags::OPEN | ReadFlags::QUEUE_OVERFLOW) {
+                    own.note_opening(file);
+                }
+            };
+            self.listen(of_openings, path, WatchFlags::OPEN, Box::new(listen))?;
             let (own, seen) = (writes.clone(), self.seen.clone());
             let shown = self.shown(path);
             // If this watch is lost, its folder's says why.
@@ -216,7 +251,7 @@ impl Watch {
                     seen.note_damage(&shown);
                 }
             };
-            self.listen(path, writes::EVENTS, Box::new(listen))?;
+            self.listen(&watcher, path, writes::EVENTS, Box::new(listen))?;
         }
         self.writes = Some(writes);
         Ok(())
@@ -243,6 +278,15 @@ impl Watch {
         if let Some(name) = folders.iter().find_map(addition) {
             self.seen.note_damage(&self.shown(&name));
         }
+    }
+
+    fn on_opening(&mut self, path: &Path, note: impl Fn(&Seen) + Send + 'static) -> io::Result<()> {
+        // Without the closings between them, inotify would merge two openings into one.
+        self.add(path, WatchFlags::OPEN | WatchFlags::CLOSE_NOWRITE, move |seen, event| {
+            if event.events().contains(ReadFlags::OPEN) {
+                note(seen);
+            }
+        })
     }
 
     /// A listing takes several reads. `note` is told of each, and whether it is the first after an opening.
@@ -276,18 +320,25 @@ impl Watch {
     ) -> io::Result<()> {
         let seen = self.seen.clone();
         let listen = move |event: &Event| {
-            let is_lost = ReadFlags::MOVE_SELF | ReadFlags::IGNORED | ReadFlags::QUEUE_OVERFLOW;
-            if event.events().intersects(is_lost) {
+            if event.events().intersects(ReadFlags::MOVE_SELF | ReadFlags::IGNORED) {
                 seen.note_damage(UNKNOWN);
+            } else if event.events().contains(ReadFlags::QUEUE_OVERFLOW) {
+                seen.has_overflowed.store(true, SeqCst);
             }
             listen(&seen, event)
         };
-        self.listen(path, of, Box::new(listen))
+        self.listen(&self.watcher.clone(), path, of, Box::new(listen))
     }
 
-    fn listen(&mut self, path: &Path, of: WatchFlags, listener: Listener) -> io::Result<()> {
-        match self.watcher.add(path, of, (self.owner(), listener)) {
-            Ok(watch) => self.watches.push(watch),
+    fn listen(
+        &mut self,
+        by: &Arc<Watcher>,
+        path: &Path,
+        of: WatchFlags,
+        listener: Listener,
+    ) -> io::Result<()> {
+        match by.add(path, of, (self.owner(), listener)) {
+            Ok(watch) => self.watches.push((by.clone(), watch)),
             Err(error) if error.kind() == io::ErrorKind::NotFound => self.seen.note_damage(UNKNOWN),
             Err(error) => return Err(explain_limits(error)),
         }
@@ -305,38 +356,43 @@ impl Watch {
 
 impl Drop for Watch {
     fn drop(&mut self) {
-        self.watches.iter().for_each(|&watch| self.watcher.remove(watch, self.owner()));
+        self.watches.iter().for_each(|(watcher, watch)| watcher.remove(*watch, self.owner()));
     }
 }
 
 impl Seen {
-    /// The copy has `all` placeholders that are folders.
-    fn note_door(&self, is_entrance: bool, all: usize) {
-        let mut walk = self.walk.lock();
+    /// The copy has `all` placeholders for a walk in this `way`.
+    fn note_door(&self, way: Way, is_entrance: bool, all: usize) {
+        let mut walk = self.walks[way as usize].lock();
         let ended = std::mem::replace(&mut *walk, is_entrance.then(Walk::begin));
+        let began = ended.as_ref().map_or_else(Instant::now, |it| it.began);
         let is_whole = !is_entrance && ended.as_ref().is_some_and(|it| it.has_listed(all));
-        *self.walked_at.lock() = (!is_whole).then(Instant::now);
+        // A walk that lists every folder may have opened only some files.
+        let is_cleared = is_whole && self.last.lock().as_ref().is_none_or(|it| it.1 < began);
+        *self.walked_at.lock() = (!is_cleared).then(Instant::now);
         if let Some(name) = ended.as_ref().and_then(Walk::doubt).filter(|_| !is_whole) {
             self.note_use(name);
         }
     }
 
-    fn note_listing(&self, name: &str, is_new: bool) {
-        let mut walk = self.walk.lock();
+    fn note_look(&self, way: Way, name: &str, is_new: bool) {
+        let mut walk = self.walks[way as usize].lock();
         if !walk.as_mut().is_some_and(|it| it.takes(name, is_new)) {
             *walk = None;
             self.note_use(name);
         }
     }
 
-    /// Whether one has listed a placeholder, and may yet prove to be whole.
+    /// Whether one has come to a placeholder, and may yet prove to be whole.
     fn has_a_walk_in_doubt(&self) -> bool {
-        let mut walk = self.walk.lock();
-        if let Some(name) = walk.take_if(|it| it.is_stale()).as_ref().and_then(Walk::doubt) {
-            *self.walked_at.lock() = Some(Instant::now());
-            self.note_use(name);
-        }
-        walk.as_ref().is_some_and(|it| it.doubt().is_some())
+        self.walks.iter().any(|walk| {
+            let mut walk = walk.lock();
+            if let Some(name) = walk.take_if(|it| it.is_stale()).as_ref().and_then(Walk::doubt) {
+                *self.walked_at.lock() = Some(Instant::now());
+                self.note_use(name);
+            }
+            walk.as_ref().is_some_and(|it| it.doubt().is_some())
+        })
     }
 
     fn note_use(&self, name: &str) {
@@ -378,18 +434,26 @@ fn is_as_unpacked(path: &Path, file: &File) -> bool {
 
 impl Witness {
     pub fn from_now_on(watch: &Arc<Watch>) -> Witness {
-        watch.catch_up();
+        watch.await_walks();
+        watch.look_for_silent_ones();
         Witness { watch: watch.clone(), uses_before: watch.seen.uses.load(SeqCst) }
     }
 
     /// Fails if there has been a use or a change. From then on it always does, since a process may remember what it saw.
     pub fn ensure_unmisled(&self) -> Result<(), Error> {
-        self.watch.catch_up();
+        self.watch.await_walks();
+        self.look()
+    }
+
+    /// The same, but it does not wait to see what becomes of a walk. It is for ending a run early.
+    pub fn look(&self) -> Result<(), Error> {
+        self.watch.look_for_silent_ones();
         self.watch.look_for_removal();
         let seen = &self.watch.seen;
         match seen.damage.get() {
             Some(name) => Err(Error::Damaged(name.clone())),
             None if self.has_seen_a_use() => Err(seen.last_use()),
+            None if seen.has_overflowed.load(SeqCst) => Err(Error::Unwatched),
             None => Ok(()),
         }
     }

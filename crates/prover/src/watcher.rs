@@ -5,7 +5,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{Ordering, fence};
+use std::sync::atomic::{AtomicBool, Ordering, fence};
 use std::{io, thread};
 
 use parking_lot::Mutex;
@@ -17,6 +17,9 @@ use rustix::io::ioctl_fionread;
 pub(crate) struct Watcher {
     events: OwnedFd,
     watched: Mutex<Watched>,
+    has_overflowed: AtomicBool,
+    /// Another for the openings of files that have travelled, once those have filled a queue. To miss some costs no run.
+    pub for_openings: Option<Arc<Watcher>>,
 }
 
 /// A file may have several listeners: a worker that was fenced may have one copy twice.
@@ -28,8 +31,21 @@ pub(crate) type Owner = usize;
 
 impl Watcher {
     pub fn start() -> io::Result<Arc<Watcher>> {
+        Watcher::start_with(None)
+    }
+
+    /// The one for the next copy: this one, unless its queue has overflowed.
+    pub fn successor(self: Arc<Self>) -> Arc<Watcher> {
+        if self.for_openings.is_some() || !self.has_overflowed.load(Ordering::Relaxed) {
+            return self;
+        }
+        Watcher::start().and_then(|it| Watcher::start_with(Some(it))).unwrap_or(self)
+    }
+
+    fn start_with(for_openings: Option<Arc<Watcher>>) -> io::Result<Arc<Watcher>> {
         let events = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?;
-        let watcher = Arc::new(Watcher { events, watched: Mutex::default() });
+        let (watched, has_overflowed) = Default::default();
+        let watcher = Arc::new(Watcher { events, watched, has_overflowed, for_openings });
         let own = watcher.clone();
         // A task that keeps opening files could overflow the queue before anybody asks.
         thread::Builder::new().name("watcher".into()).spawn(move || {
@@ -70,6 +86,14 @@ impl Watcher {
         }
         // Without this, a note that was made just before the lock was given up might not show here.
         fence(Ordering::Acquire);
+        self.for_openings.iter().for_each(|it| it.catch_up());
+    }
+
+    /// Does `work` while no event is read, as if the worker were paused.
+    #[cfg(test)]
+    pub fn paused(&self, work: impl FnOnce()) {
+        let _locks = (self.watched.lock(), self.for_openings.as_ref().map(|it| it.watched.lock()));
+        work()
     }
 
     fn read(&self, watched: &mut Watched) {
@@ -77,6 +101,7 @@ impl Watcher {
         let mut reader = inotify::Reader::new(&self.events, &mut buffer);
         while let Ok(event) = reader.next() {
             if event.events().contains(ReadFlags::QUEUE_OVERFLOW) {
+                self.has_overflowed.store(true, Ordering::Relaxed);
                 watched.values_mut().flatten().for_each(|(_, listen)| listen(&event));
             }
             watched.get_mut(&event.wd()).into_iter().flatten().for_each(|it| it.1(&event));

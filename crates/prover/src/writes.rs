@@ -17,8 +17,7 @@ use memmap2::MmapMut;
 use parking_lot::Mutex;
 use rustix::fs::inotify::{ReadFlags, WatchFlags};
 
-pub(crate) const EVENTS: WatchFlags =
-    WatchFlags::OPEN.union(WatchFlags::MODIFY).union(WatchFlags::CLOSE_WRITE);
+pub(crate) const EVENTS: WatchFlags = WatchFlags::MODIFY.union(WatchFlags::CLOSE_WRITE);
 /// A lease takes an opening too, which all workers hear of. So whoever holds one makes an entry in the copy's folder,
 /// with this and the file's number for a name. That event clears the file of all openings before it.
 const ALL_CLEAR: &str = "unwritten-";
@@ -59,11 +58,14 @@ impl Writes {
         self.files.iter().map(|it| it.0.as_path())
     }
 
+    /// The file has been opened, or may have been.
+    pub fn note_opening(&self, file: usize) {
+        self.suspects.lock().entry(file).or_insert_with(|| Suspect::OpenedAt(Instant::now()));
+    }
+
     /// Takes one of a file's [`EVENTS`]. Says whether that is a write.
     pub fn note(&self, file: usize, event: ReadFlags) -> bool {
-        if event.contains(ReadFlags::OPEN) {
-            self.suspects.lock().entry(file).or_insert_with(|| Suspect::OpenedAt(Instant::now()));
-        } else if event.contains(ReadFlags::CLOSE_WRITE) {
+        if event.contains(ReadFlags::CLOSE_WRITE) {
             self.suspects.lock().insert(file, Suspect::OpenedForWriting);
             return !self.keeps_times || self.has_changed(file);
         }

@@ -96,7 +96,14 @@ pub struct NewProgram {
 
 impl NewProgram {
     pub fn read(self) -> Result<Option<Program>> {
-        let program = self.program.as_deref().map(Program::at).transpose()?;
+        self.read_for("")
+    }
+
+    /// For a first task with these `arguments`.
+    fn read_for(self, arguments: &str) -> Result<Option<Program>> {
+        let mut program = self.program.as_deref().map(Program::at).transpose()?;
+        let words = format!("{} {arguments}", self.command.join(" "));
+        program.iter_mut().try_for_each(|it| it.mention(words.as_bytes()))?;
         Ok(match self.command.is_empty() {
             true => program,
             false => program.map(|program| program.started_by(Start::Command(self.command))),
@@ -134,7 +141,8 @@ pub struct LogsArgs {
 
 pub fn submit(args: SubmitArgs, out: Output) -> Result<Exit> {
     serde_json::from_str::<IgnoredAny>(&args.payload).context("the task is not JSON")?;
-    let program = NewProgram { program: args.program, command: args.command }.read()?;
+    let program = NewProgram { program: args.program, command: args.command };
+    let program = program.read_for(&args.payload)?;
     with_client(args.job.client, move |client| {
         // Once the job is on its way, giving up could not tell whether it has started.
         client.home_of(&args.job.name)?;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use allback::{Client, Job, Mapped};
 
-use crate::harness::{Process, Turn, Up, done, eventually, failure, total};
+use crate::harness::{Process, Turn, Up, allback, done, eventually, failure, total};
 use crate::reading::{MB, Reader, hold_three_each_on, put};
 use crate::tasks::pattern;
 use crate::time_limits::lone_worker;
@@ -204,4 +204,19 @@ fn a_worker_whose_kernel_cannot_seal_a_file_still_maps_tables() {
     let read = Reader::Hold(vec![client.put(pattern(10 * MB)).unwrap()]);
     let counters = done(&client.submit("job", &read).unwrap()).counters;
     assert_eq!((counters["sets"], counters["wrong"]), (1, 0));
+}
+
+#[test]
+fn a_prover_makes_way_for_the_tables_that_its_tasks_put() {
+    let turn = Turn::take();
+    let (up, runs) = (Up::new(&turn, "--workers 1 --banks 1"), turn.path("runs"));
+    let prover = r#"echo allback 2 step; while read -r _ n _ _ _ left; do
+        printf . >>"$0"; echo $n put 3000000; head -c 3000000 /dev/zero; read -r _ table
+        echo $n map $table; read -r _; echo $n unmap $table; echo $n emit tables=$table : 0
+        [ $left = 0 ] || echo $n spawn step : $((left - 1)); echo $n done; done"#;
+    let mut worker = allback(&format!("worker --join {} --slots 1 --memory-budget 0", up.join));
+    worker.env("ALLBACK_DIR", turn.path("worker")).args(["--", "sh", "-c", prover]).arg(&runs);
+    let _worker = Process::start(limit_locks(&mut worker, USUAL_LIMIT));
+    done(&up.client().submit_json("job", "step", "5").unwrap());
+    assert_eq!(fs::read(runs).unwrap().len(), 6, "a run has waited for room in vain");
 }

@@ -255,6 +255,7 @@ fn a_worker_whose_shared_memory_keeps_no_times_still_notices_a_look() {
     let folder = write_tree(&turn, 1);
     // So many names are not outlined, and their folder becomes a link.
     fs::create_dir(folder.join(".many")).unwrap();
+    fs::write(folder.join(".allback-ignore"), ".many").unwrap();
     (0..3000).for_each(|n| fs::write(folder.join(format!(".many/{n}")), "").unwrap());
     let look = |name, path| {
         let task = format!("test -f {path}; echo $id emit : $?; echo $id done");
@@ -264,4 +265,54 @@ fn a_worker_whose_shared_memory_keeps_no_times_still_notices_a_look() {
     };
     done(&look("sound", "tree.sh"));
     assert!(failure(&look("misled", ".many/7")).contains("has not travelled"));
+}
+
+/// Submits a job whose prover does `work` for each task, whose argument is in `$it`.
+fn ship_script(up: &Up, turn: &Turn, words: &str, work: &str) -> allback::Job {
+    let prover =
+        format!("echo allback 2 work; while read -r _ id _ _ _ it; do {work}; echo $id done; done");
+    let ran = ship(up, words, &write_tree(turn, 1), &["sh", "-c", &prover]);
+    assert_eq!(ran.code, Some(0), "{}", ran.stderr);
+    up.client().job(words.split(' ').next().unwrap()).unwrap()
+}
+
+#[test]
+fn find_does_not_pass_over_a_large_folder_that_the_first_task_is_given() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--allow-programs --workers 1 --banks 1");
+    fs::create_dir(turn.path("problems")).unwrap();
+    (0..2500).for_each(|n| fs::write(turn.path(&format!("problems/{n}")), "").unwrap());
+    let job = ship_script(&up, &turn, r#"job work "../problems""#, "eval find $it >/dev/null");
+    assert!(failure(&job).contains("problems has not travelled"));
+}
+
+#[test]
+fn an_ended_job_leaves_its_device_to_the_next() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--allow-programs --workers 1 --banks 2 --slots 1");
+    let work = format!("exec 9>{}; flock -n 9 || exit 1", turn.path("device").display());
+    for name in ["a", "b", "c", "d"] {
+        done(&ship_script(&up, &turn, &format!("{name} work 0"), &work));
+    }
+    // Those that nobody has said to be over stay for 15 s.
+    within(14, "their copies are gone", || unpacked(&up) == 0);
+}
+
+#[test]
+fn a_task_that_fetches_its_program_does_not_go_on_without_a_slot() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--allow-programs --workers 4 --banks 1 --slots 1");
+    let slot = turn.path("slot-$PPID");
+    let (spawn, slot) = ("for _ in $(seq 12); do echo $id spawn work : 1; done", slot.display());
+    let sit = format!("mkdir {slot} || echo $id add crowded 1; sleep 1.5; rmdir {slot}");
+    let work = format!("if [ $it = 0 ]; then {spawn}; else {sit}; fi");
+    assert_eq!(done(&ship_script(&up, &turn, "job work 0", &work)).counters.get("crowded"), None);
+}
+
+#[test]
+fn a_task_whose_solver_hangs_on_a_live_worker_runs_again() {
+    let turn = Turn::take();
+    let up = Up::new(&turn, "--allow-programs --workers 2 --banks 1");
+    let work = format!("mkdir {} && sh -c 'kill -STOP $$'", turn.path("hung").display());
+    done(&ship_script(&up, &turn, "job work 0", &work));
 }

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use allback::{Context, WorkerOptions};
+use allback::{Context, TableId, WorkerOptions};
 use parking_lot::{Condvar, Mutex};
 
 use crate::Error;
@@ -19,6 +19,8 @@ pub(crate) struct Starts {
     freed: Condvar,
     /// They tell whether to wait for an abandoned run, or to start another process.
     pub habits: Habits,
+    /// See [`Process::watch_mappings`].
+    pub familiar: Mutex<Vec<TableId>>,
 }
 
 /// The right to start one process.
@@ -26,7 +28,8 @@ pub(crate) struct Turn<'a>(&'a Starts);
 
 impl Starts {
     pub fn at_once(most: u32) -> Starts {
-        Starts { free: Mutex::new(most), freed: Condvar::new(), habits: Habits::default() }
+        let (freed, habits, familiar) = Default::default();
+        Starts { free: Mutex::new(most), freed, habits, familiar }
     }
 
     /// How many Pythons may start at once on a worker with these options.
