@@ -332,7 +332,7 @@ class Client(Tables):
         `program` is as in `Job.retry`. The job keeps the settings that are not named.
         """
         resume = partial(self.with_job_options(**options)._native.resume, os.fspath(place), name)
-        return Job(self, *self._with_program(program, resume, may_repeat=True))
+        return Job(self, *self._with_program(program, resume, _repeats.TODAY))
 
     def read_nested(self, table: TableRef) -> list[Nested]:
         """Reads a table and all that it contains: each table once, and the outermost first."""
@@ -430,9 +430,7 @@ class Client(Tables):
                 )
             arguments, tables = task.program._dumps((args, kwargs), likeness)
             arguments, read = OTHER_HASHES + arguments, task.program._gather
-            return lambda: ship(
-                *read(self._data, is_for_a_running_job), (task.name, _program.ANY_SHAPE)
-            )
+            return lambda: ship(*read(self._data), (task.name, _program.ANY_SHAPE))
         task, named = checked(task)._newest(), list[object]()
         _program.refuse_setup(task, is_for_a_running_job)
 
@@ -472,7 +470,7 @@ class Client(Tables):
         self,
         first: Task[...] | None,
         use: Callable[[TableRef | None, bytes | None], T],
-        may_repeat: bool = False,
+        release: int | None = None,
     ) -> T:
         """Ships the program of a `first` task anew, if there is one, and has its table and its digest used."""
         if first is None:
@@ -484,7 +482,7 @@ class Client(Tables):
         while True:
             # A fence voids the program's table, which can be put anew.
             digests = list[bytes]()
-            gather = partial(self._gather, may_repeat=may_repeat, on_ship=digests.append)
+            gather = partial(self._gather, release=release, on_ship=digests.append)
             table = gather(first, (), {}, is_for_a_running_job=True)()[2][-1]
             with suppress(Fenced):
                 return use(table, digests[-1])
