@@ -6,6 +6,7 @@ use allback_protocol::commit::Flush;
 use allback_protocol::kind::Kind;
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
 use allback_protocol::message::{FromBank, Profile};
+use allback_protocol::reserve::Keep;
 use allback_protocol::size::Needs;
 use allback_protocol::task::{Delivery, Label};
 use allback_protocol::window::{Pause, WindowNews};
@@ -199,6 +200,42 @@ fn a_wide_run_that_gets_nowhere_frees_its_other_slots_unless_it_has_much_to_lose
         let _leave = story.worker.waiting_runs().leave_slot_for(&run, WaitsFor::Home, 4, story.now);
         assert!(!story.is_unseated_within(seconds - 1, &run));
         assert!(story.is_unseated_within(2, &run));
+    }
+}
+
+/// A run that has `worked` for so many seconds waits for its escrow, with so many places `out` of slots.
+fn await_escrow(story: &mut Story, needs: Option<Needs>, worked: u32, out: u32) -> Run {
+    story.deliver_with(needs, 0);
+    let run = story.worker.start(story.now).expect("the slots are free");
+    assert!(!story.is_unseated_within(worked, &run));
+    let _leave = story.worker.waiting_runs().leave_slot_for(&run, WaitsFor::Escrow, out, story.now);
+    run
+}
+
+#[test]
+fn a_seated_run_that_waits_for_its_escrow_gives_way_to_another_job_unless_it_has_much_to_lose() {
+    for (serial, worked, out, gives_way) in
+        [(1, 0, 0, true), (0, 0, 0, false), (1, 0, 4, false), (1, 2, 0, false)]
+    {
+        let mut story = Story::new();
+        let run = await_escrow(&mut story, None, worked, out);
+        story.job = JobId::new(BankId::FIRST, serial);
+        story.deliver(false, 0);
+        assert_eq!(story.is_unseated_within(1, &run), gives_way, "{serial} {worked} {out}");
+    }
+}
+
+#[test]
+fn such_a_run_gives_way_with_no_rival_in_sight_if_it_is_wide_or_holds_up_a_restart() {
+    let mut wide = Needs::default();
+    wide.least.extra_slots = 1;
+    for (needs, restarts) in [(Some(wide), false), (None, true), (None, false)] {
+        let mut story = Story::with_slots(4);
+        let run = await_escrow(&mut story, needs, 0, 4);
+        if restarts {
+            story.worker.departure().drain_for_restart(story.now);
+        }
+        assert_eq!(story.is_unseated_within(1, &run), needs.is_some() || restarts);
     }
 }
 
@@ -404,4 +441,21 @@ fn a_disk_takes_copies_for_as_long_as_its_leaving_worker_waits_for_others() {
             std::iter::from_fn(|| worker.poll_event()).any(|it| matches!(it, Event::CloseDisk));
         assert_eq!(closes, copies.is_empty());
     }
+}
+
+#[test]
+fn a_light_run_that_waits_for_bytes_leaves_its_kept_slot_only_to_light_jobs() {
+    let (mut story, heavy) = (Story::new(), JobId::new(BankId::FIRST, 1));
+    story.tell(&FromBank::Keep(Keep { slots: 1, light: vec![job()] }));
+    let run = story.start(false, 0);
+    let leave = story.worker.waiting_runs().leave_slot_for(&run, WaitsFor::Home, 4, story.now);
+    story.worker.waiting_runs().step_aside();
+    story.job = heavy;
+    story.deliver(false, 0);
+    assert!(story.worker.start(story.now).is_none());
+    story.job = job();
+    let second = story.start(false, 0);
+    assert_eq!(story.worker.call(&second).label.job, job());
+    story.worker.finish(second, &mut Default::default(), story.now);
+    assert!(story.worker.waiting_runs().return_to_slot(leave, &run, story.now).is_ok());
 }

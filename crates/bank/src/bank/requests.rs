@@ -103,6 +103,7 @@ impl Bank {
             Request::KeepBorrowed(table) => self.keep_borrowed(worker, table),
             Request::NameType(kind, name) => {
                 self.identities.committing(worker).name_type(kind, &name);
+                super::type_names::publish(self, kind, name);
                 Ok(Reply::Ok)
             }
             Request::Ping => Ok(Reply::Ok),
@@ -325,7 +326,7 @@ impl Bank {
         self.jobs.start_clock(id, self.clock.now_ms(), 0);
         if options.is_protected {
             rewind::protect(self, id)?;
-            self.loads.hold(id, self.clock.now_ms());
+            rewind::await_first_backup(self, id);
         }
         self.totals.tasks_logged += 1;
         self.place_here(Place::Anywhere, task);

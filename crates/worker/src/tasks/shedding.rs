@@ -68,13 +68,17 @@ impl Shedding<'_> {
     /// [tied](Tasks::is_tied).
     pub fn shed(&mut self, mut tasks: usize, swamped: bool) -> Option<Label> {
         let (mut kept, mut tied) = (Vec::new(), None);
+        // Beside a sticky backlog it may be asked for ever, and a job that was left no task here would never have a turn.
+        let leaves_one = self.tasks.queue.jobs().len() > 1
+            && self.tasks.held.iter().any(|(_, task)| task.is_sticky);
         while tasks > 0
             && kept.len() < MAX_PASSED_OVER
             && let Some(at) = self.tasks.queue.pop_last()
         {
             let (is_tied, reads_here) = (self.tasks.is_tied(at), self.tasks.reads_here(at));
             let task = &mut self.tasks.held[at];
-            if reads_here || task.is_sticky {
+            let is_last = leaves_one && self.tasks.queue.best_of(task.call.label.job).is_none();
+            if reads_here || task.is_sticky || is_last {
                 tied = tied.or(is_tied.then_some(task.call.label));
                 kept.push(at);
                 continue;
