@@ -14,6 +14,9 @@
 | Fail for every worker that is fenced | Spot machines end in the midst of most drains. |
 | Take a commit that says "draining" for the answer | A worker without slots makes none. |
 
+The first version forgot a silent worker once any other on its host had answered, and looked for its fence only among a bank's last eight, at the end. A model that tested it lost tables in both ways.
+The command now goes by disks, and looks in each round.
+
 **Cost.** A machine that loses its power in the 2.5 s before the command makes that fail.
 
 **What is left.** A worker that was cut off earlier, or during an election, has no open link either. If nothing else runs on its host the command refuses that host, but otherwise it passes for dead.

@@ -130,13 +130,17 @@ fn drain_fails_for_a_worker_that_never_heard_its_notice_but_not_for_one_that_was
     let turn = Turn::take();
     let machines = Machines::start(&turn, 1, 3);
     let [silent, killed, _other] = [3, 4, 5].map(|n| machines.worker(n));
-    machines.expect_workers(3);
+    // Its answer says nothing of the other there.
+    let _neighbour = Process::start(&mut machines.command("worker --slots 1 --host-label m3"));
+    machines.expect_workers(4);
     signal(silent.pid(), libc::SIGSTOP);
     drop(killed);
-    let drains = [3, 4].map(|n| Process::capture(&mut machines.command(&format!("drain m{n}"))));
+    let drains =
+        [3, 4].map(|n| Process::capture(&mut machines.command(&format!("drain m{n} --json"))));
     let [of_silent, of_killed] = drains.map(Process::finish);
     // On a busy machine the fence may come first.
-    let is_late = |it: &Ran| it.stderr.contains("no worker runs");
+    let is_late =
+        |it: &Ran| it.stderr.contains("no worker runs") || it.stdout.contains("\"workers\":1");
     assert!(is_late(&of_silent) || of_silent.stderr.contains("fell silent"), "{of_silent:?}");
     assert!(is_late(&of_killed) || of_killed.code == Some(0), "{of_killed:?}");
 }

@@ -4,6 +4,7 @@
 //! forgotten its own. An operator wipes disks on a success, so whatever is not known counts against one.
 
 mod replicas;
+mod unanswered;
 mod workers;
 
 use std::thread;
@@ -64,7 +65,7 @@ pub fn run(Args { hosts, wait, timeout, client: options }: Args, out: Output) ->
         let mut workers = Workers::new(hosts.iter().filter(|it| !is_address(it)), &status);
         let mut replicas = Replicas::new(&hosts, &options);
         persist(timeout, &names, || round(client, &mut workers, &mut replicas, wait))?;
-        workers.check_notices(&client.status()?)?;
+        workers.unanswered.check()?;
 
         let (workers, replicas) = (workers.count(), replicas.count());
         let who = match (workers, replicas) {

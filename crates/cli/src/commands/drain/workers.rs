@@ -5,8 +5,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use allback::status::{ClusterStatus, Fence, WorkerStatus};
 use allback::{Client, DiskId, WorkerId};
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 
+use super::unanswered::Unanswered;
 use super::{Obstacle, RESTART};
 
 /// The workers that are to leave.
@@ -15,8 +16,7 @@ pub struct Workers {
     /// Each process that was ever found, by host and process id, and its identity at that time.
     found: BTreeMap<(String, u32), WorkerId>,
     disks: BTreeSet<DiskId>,
-    /// Those whose notice was sent and not answered, with their hosts. One that is behind a cut comes back without it.
-    silent: BTreeMap<WorkerId, String>,
+    pub unanswered: Unanswered,
     /// Those that were fenced, and until when each is expected back. They have not left of their own accord.
     fenced: BTreeMap<WorkerId, Instant>,
     /// How many tables were short when copying was last seen to go on, and when that was.
@@ -54,7 +54,7 @@ impl Workers {
             hosts,
             found: BTreeMap::new(),
             disks: BTreeSet::new(),
-            silent: BTreeMap::new(),
+            unanswered: Unanswered::default(),
             fenced,
             headway: None,
         }
@@ -68,32 +68,25 @@ impl Workers {
         for worker in on(status, &self.hosts) {
             self.found.entry((worker.host.clone(), worker.pid)).or_insert(worker.id);
         }
+        self.unanswered.follow(status);
         let present = Vec::from_iter(on(status, &self.hosts).map(|worker| worker.id));
         if present.is_empty() {
             return Ok(None);
         }
         let notices = client.give_notice(&present)?.unwrap_or_default();
         self.disks.extend(notices.draining.iter().filter_map(|&(_, disk)| disk));
-        let given = BTreeSet::from_iter(notices.draining.iter().map(|&(id, _)| id));
-        let (silent, heard): (Vec<_>, Vec<_>) = on(status, &self.hosts)
-            .filter(|it| given.contains(&it.id))
-            .partition(|it| notices.silent.contains(&it.id));
-        // Whoever has been fenced on a host that is heard again is back, or has ended.
-        let hosts = BTreeSet::from_iter(heard.iter().map(|it| &it.host));
-        self.silent.retain(|_, host| !hosts.contains(host));
-        self.silent.extend(silent.iter().map(|it| (it.id, it.host.clone())));
-        Ok((heard.len() < present.len()).then(|| "not all workers have their notice".into()))
-    }
-
-    /// Fails if a worker was fenced before it had answered its notice.
-    pub fn check_notices(&self, status: &ClusterStatus) -> Result<()> {
-        match fences(status, &self.hosts).find(|it| self.silent.contains_key(&it.worker)) {
-            Some(Fence { worker, host, .. }) => bail!(
-                "worker {worker} on {host} fell silent before it had its notice. It takes tasks and \
-                 copies again if it comes back, so stop it before you give up its data folder"
-            ),
-            None => Ok(()),
+        let given = BTreeMap::from_iter(notices.draining);
+        for worker in on(status, &self.hosts) {
+            match given.get(&worker.id) {
+                Some(&Some(disk)) if notices.silent.contains(&worker.id) => {
+                    self.unanswered.sent(worker, disk, status)
+                }
+                Some(&Some(disk)) => self.unanswered.answered(disk),
+                _ => {}
+            }
         }
+        let have_all = given.len() == present.len() && notices.silent.is_empty();
+        Ok((!have_all).then(|| "not all workers have their notice".into()))
     }
 
     /// A worker is gone too if it was killed, or was down all along. So only the tables' homes can tell.
