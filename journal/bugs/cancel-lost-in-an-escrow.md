@@ -14,6 +14,6 @@ Our first mend let a curtailed escrow become firm. That left every unsaved table
 
 **Cost.** Tasks that had finished in an escrow now count when their scope is cancelled from outside, as they do without one. A bank that retires waits until the members of such an escrow have been dropped, if that is inside an open one.
 
-**What is left.** The cancellation still takes one message for each change of bank in its line. Another task's cancellation that reaches the scope in that time is the first. A failed premise is not.
+**What is left.** The cancellation still takes one message for each change of bank in its line. Another task's cancellation that reaches the scope in that time is the first, and a bank on the way that is down makes that time long. That is a [known issue](../../known/banks/cancel_waits_for_its_escrows_home.sh). A failed premise takes nothing away.
 
 **Tests.** The stories in `escrows/stories/cancels.rs`, and the simulator's `nor_does_it_if_the_cancellation_comes_from_a_line_of_escrows`. Its judge now holds a premise to have lost once any escrow has taken the cancellation. Before, it went by the job's counters, which the same pens held back.

@@ -4,7 +4,7 @@ use allback_protocol::EscrowId;
 use allback_protocol::message::Lane;
 use allback_protocol::task::Place;
 
-use super::{Escrow, Fate, Subject, curtailing, fail_job, members};
+use super::{Escrow, Fate, Subject, ahead, curtailing, fail_job, members};
 use crate::Bank;
 use crate::bank::channel::Item;
 use crate::bank::continuations::SCOPE_UNITS;
@@ -107,7 +107,7 @@ fn make_firm(bank: &mut Bank, id: EscrowId, Escrow { understudy, pen, .. }: Escr
 fn make_void(bank: &mut Bank, id: EscrowId, Escrow { mut understudy, pen, .. }: Escrow) {
     bank.broadcast(&Item::Cancel(id));
     bank.handle_cancel(id);
-    bank.deferred.add(pen.into_reports().map(Deferred::Undo));
+    bank.deferred.add(pen.into_reports().map(ahead::undo));
     if bank.cancelled.covers(&understudy.label()) {
         return bank.drop_task(understudy);
     }

@@ -16,6 +16,7 @@
 //! An open escrow whose scope is cancelled is [**curtailed**](curtailing): its members are dropped as if it were void, but its
 //! reports count and do not wait. It is firm as soon as the one around it is, but only its home knows that.
 
+mod ahead;
 mod curtailing;
 mod deposit;
 mod fates;

@@ -7,7 +7,7 @@ use allback_credit::{Ledger, Share};
 use allback_protocol::{AccountId, EscrowId};
 use serde::{Deserialize, Serialize};
 
-use super::{Fate, fates, members, most_bytes};
+use super::{Fate, ahead, fates, members, most_bytes};
 use crate::Bank;
 use crate::bank::task_report::{Ending, Failure, TaskReport};
 
@@ -27,7 +27,7 @@ pub(super) struct Pen {
 
 impl Pen {
     pub fn hold(&mut self, report: TaskReport, ledger: &mut Ledger) {
-        if !report.has_only_counts() || report.has_overflowed {
+        if !report.has_only_counts() || report.has_overflowed || report.early.is_some() {
             self.bytes += REPORT_BYTES + report.results_bytes();
             return self.reports.push(report);
         }
@@ -41,6 +41,10 @@ impl Pen {
 
     pub fn cancels(&self) -> bool {
         self.reports.iter().any(TaskReport::cancels)
+    }
+
+    pub fn has_sent_ahead(&self) -> bool {
+        self.reports.iter().rev().any(|report| report.early.is_some())
     }
 
     pub fn len(&self) -> usize {
@@ -102,13 +106,16 @@ pub(in crate::bank) fn pass(bank: &mut Bank, mut report: TaskReport) -> Option<T
     None
 }
 
-fn hold(bank: &mut Bank, id: EscrowId, report: TaskReport) {
+fn hold(bank: &mut Bank, id: EscrowId, mut report: TaskReport) {
     let goes_on = report.cancels() || bank.escrows.is_curtailed(id);
-    let most = most_bytes(bank);
+    let (most, results_bytes) = (most_bytes(bank), report.results_bytes());
+    let end = ahead::send(bank, id, &mut report);
     let Bank { escrows, ledger, .. } = bank;
     let escrow = escrows.open.get_mut(&id).expect("it was just seen");
     let before = escrow.pen.bytes;
-    escrow.pen.hold(report, ledger);
+    // Results that have gone ahead still count here, which bounds what their home must keep.
+    escrow.pen.bytes += results_bytes - report.results_bytes();
+    end.into_iter().chain([report]).for_each(|it| escrow.pen.hold(it, ledger));
     let (job, bytes) = (escrow.memory_size().0, escrow.pen.bytes);
     escrows.sizes.add((job, bytes - before));
     escrows.held_bytes += bytes - before;

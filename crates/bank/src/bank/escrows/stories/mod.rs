@@ -508,6 +508,42 @@ fn results_that_a_member_has_staged_wait_in_its_escrow() {
 }
 
 #[test]
+fn many_results_wait_at_their_jobs_home_and_count_only_with_their_escrow() {
+    for fate in ["firm", "paid", "void", "cancelled", "retired"] {
+        let mut story = Story::new();
+        story.run("first", Run::spawning([at(1, "putter")]));
+        let members = ["a", "b", "c"];
+        let children = members.map(|it| at(2, it)).into_iter().chain([at(2, "last")]);
+        let table = story.put("putter", Run::spawning(children));
+        let results = members.map(|it| it.repeat(700_000));
+        for (task, result) in members.iter().zip(&results) {
+            story.run(task, Run::default().emitting(result));
+        }
+        assert!(story.results().is_empty());
+        assert!(story.banks[0].parts.early_results_bytes() > 1_400_000);
+        story.restart_all();
+        match fate {
+            "firm" => story.save(table),
+            "void" => story.replace_worker(1),
+            "cancelled" => _ = story.ask(0, Request::Cancel(story.job)),
+            "retired" => story.remove(Order::Retire(BankId(1)), Removal::Retired),
+            _ => {}
+        }
+        story.run("last", Run::default());
+        let counts = matches!(fate, "firm" | "paid");
+        assert!(story.results() == if counts { &results[..] } else { &[] }, "{fate}");
+        match fate {
+            "cancelled" => story.expect_nothing_left(),
+            _ if counts => story.expect_done(6),
+            _ => {
+                story.run("putter", Run::default());
+                story.expect_done(2);
+            }
+        }
+    }
+}
+
+#[test]
 fn what_a_void_escrow_has_cost_is_still_charged() {
     let (mut story, _) = opened();
     story.run("b", Run { slot_us: 3_000_000, ..Run::default() });
