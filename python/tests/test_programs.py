@@ -2,9 +2,11 @@
 
 # ruff: noqa: F811
 
+import json
 import shutil
 import subprocess
 import sys
+import zipfile
 from pathlib import Path
 
 import pytest
@@ -157,6 +159,32 @@ def test_a_repeat_needs_the_same_folder_and_files_but_a_log_may_grow(bare):
     for folder in "other", "src":
         with pytest.raises(allback.Refused):
             submit(folder)
+
+
+def test_a_package_in_a_zip_file_beside_it_has_its_modules(bare):
+    with zipfile.ZipFile("src/tactics.zip", "w") as zipped:
+        zipped.writestr("tactics/__init__.py", "")
+        zipped.writestr("tactics/ring.py", "")
+    code = """
+        import pkgutil, sys, allback
+        sys.path.append(__file__.replace("zipped.py", "tactics.zip"))
+        import tactics
+        @allback.task
+        def solve(cx): return [it.name for it in pkgutil.iter_modules(tactics.__path__)]
+    """
+    put({"src/zipped.py": code})
+    assert bare.run(allback.Program("src/zipped.py").solve).results == [["ring"]]
+
+
+def test_it_may_have_the_folder_above_it_on_its_path(bare):
+    code = """
+        import importlib.metadata, sys, allback
+        sys.path.insert(0, "..")
+        @allback.task
+        def solve(cx): return len([*importlib.metadata.distributions(name="none")])
+    """
+    put({"project/src/above.py": code, "project/lib/rules.py": "", "project/pyproject.toml": ""})
+    assert bare.run(allback.Program("project/src/above.py").solve).results == [0]
 
 
 def test_the_command_does_not_mend_a_job_whose_set_up_has_arguments(bare):
@@ -368,19 +396,22 @@ def test_a_child_that_gets_code_by_cloudpickle_has_the_programs_own_and_its_set_
 
 def test_a_path_that_its_worker_lacks_leads_into_the_copy(bare, tmp_path):
     text = """
-        import allback
+        import allback, glob
         @allback.setup
         def configure(suite):
             global SUITE
             SUITE = suite
         @allback.task
-        def solve(cx, suite): return [len([*it.glob("*.p")]) for it in (suite, SUITE)]
+        def solve(cx, suite): return [len(glob.glob(f"{it}/*.p")) for it in (suite, SUITE)]
     """
     put({"own/prover.py": text, "own/suite/a.p": "p"})
     suite = tmp_path / "own/suite"
     first = bare._call(allback.Program("own/prover.py", suite).solve, (suite,), {})
     shutil.rmtree("own")
     assert [*bare._submit("lacking", first, 1).results()] == [[1, 1]]
+    # As `allback submit` passes it.
+    as_json = first[0], json.dumps([str(suite)]).encode(), *first[2:]
+    assert [*bare._submit("lacking in JSON", as_json, 2).results()] == [[1, 1]]
 
 
 def test_a_later_task_starts_in_the_folder_that_an_import_has_entered(bare):
