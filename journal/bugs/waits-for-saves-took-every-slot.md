@@ -12,6 +12,9 @@
 | A worker that restarts waited for its early saves with every slot idle. | It waits as long as their runs had worked, and at least half a second. Their escrows are then void. |
 | A held table had as little as an eighth of its link. | Its save goes before all but a rescue. And no table of 64 KiB or more is held while the link has lately been slow. |
 
+**What it gained.** Of the seeds 120 to 239 of `--escrows --hostile`, 6 failed before and 2 after. So it is rarer, and stays a known issue.
+In seed 167 two runs kept both slots of a worker for 5 s without giving way, and we did not find what they waited for. In seed 101 no run waited: two slots served 30 jobs.
+
 **Cost.** A run that gives way loses its work, which is at most half of its slot's time. After a slow transfer, tables of 64 KiB to 2 MiB go into escrows for 10 s.
 
 **Tests.** `a_seated_run_that_waits_for_its_escrow_gives_way_to_another_job_unless_it_has_much_to_lose` and the one after it, `a_restart_waits_for_an_early_save_only_as_long_as_its_run_had_worked`,
