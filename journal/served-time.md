@@ -24,7 +24,7 @@ These options were reasoned, and only the last was run.
 | | |
 |---|---|
 | At the least time among the rivals, as before | Two that come and go keep that from rising. |
-| Remember those that have left | It does nothing for new jobs, and each `run` is one. |
+| Remember those that have left | By itself it does nothing for new jobs, and each `run` is one. |
 | At the most time | A job of short tasks gets one task for each visitor's long one. |
 | At a clock that rises by each run's time over the rivals' weight | It is exact. But after a run of an hour, a newcomer waits half an hour for the job that was kept waiting. |
 | **The same, but at most 5 s ahead of any rival** | Taken. A job of tiny tasks gets less than its share beside visitors that each run for over 10 s. |
@@ -43,4 +43,5 @@ A job of small tasks that is alone pays one more addition for each run at its wo
 
 - The bank charged a job after it had forgotten the owner, since a job ends in the entry of its last commit. Series of jobs so ran for nothing.
 - A worker picked a job by its own account, and the task then went to the best worker. In seed 327 that one never had a turn of its own. Now a worker passes over a task for which another is better.
+- A job that left between two steps was a newcomer at each, and waited for a whole round. Seed 143 of `--hostile` showed it: five steps of 1 ms took over 5 s on one busy slot. The last 32 jobs to leave now keep their time.
 - Making all last runs stay light would have let one task of an hour use up the reserve.

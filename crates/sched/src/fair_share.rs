@@ -14,6 +14,8 @@ const RIVALS_PER_START: usize = 32;
 const SHORT_RUN: Duration = Duration::from_millis(10);
 /// A newcomer waits no longer than this for any one rival to have the time that it is owed.
 const LONGEST_DEBT: Duration = Duration::from_secs(5);
+/// So many of the jobs that have left are remembered while others wait.
+const MAX_ABSENT: usize = 32;
 
 /// Whoever is the most whole slots short of its part goes next, and among equals the one that has had least time for
 /// its weight. That rule picks an owner, and then one of that owner's jobs.
@@ -58,8 +60,8 @@ impl Use {
 struct Level {
     /// The least time that any of them has had.
     least: Duration,
-    /// What each would have had if they had all run at once, and what a newcomer begins with. Whoever leaves is
-    /// forgotten, so with the least, two that come and go would keep each other there, ahead of all that stay.
+    /// What each would have had if they had all run at once, and what a newcomer begins with. With the least, new
+    /// jobs that follow each other would keep that from rising, and be ahead of all that stay.
     even: Duration,
     /// What they weigh together.
     thousandths: u32,
@@ -279,10 +281,17 @@ impl FairShare {
         })
     }
 
-    /// Forgets what the jobs and owners that have left the worker have had.
+    /// Forgets what the jobs and owners that have left the worker have had, but for the latest. A line of short tasks
+    /// leaves between its steps, and as a newcomer it would wait for a whole round at each.
     pub fn retain(&mut self, waiting: impl Iterator<Item = JobId>) {
         let waiting: Vec<_> = waiting.collect();
-        self.jobs.retain(|job, used| used.slots > 0 || waiting.binary_search(job).is_ok());
+        let is_here =
+            |job: &JobId, used: &Use| used.slots > 0 || waiting.binary_search(job).is_ok();
+        let absent = self.jobs.iter().filter(|(job, used)| !is_here(job, used));
+        let mut turns = Vec::from_iter(absent.map(|(_, used)| used.since));
+        turns.sort_unstable();
+        let last_forgotten = turns.iter().nth_back(if waiting.is_empty() { 0 } else { MAX_ABSENT });
+        self.jobs.retain(|job, used| is_here(job, used) || Some(&used.since) > last_forgotten);
         let present = waiting.iter().chain(self.jobs.keys()).map(|&job| self.stake(job).owner);
         let mut present = Vec::from_iter(present);
         present.sort_unstable();
@@ -387,4 +396,23 @@ fn a_newcomer_does_not_wait_for_all_that_another_job_is_owed() {
         job != late
     });
     assert!(before.count() <= 6);
+}
+
+#[test]
+fn a_line_of_short_tasks_does_not_wait_for_a_round_at_each_step() {
+    let jobs = Vec::from_iter((0..11).map(|n| JobId::new(allback_protocol::BankId::FIRST, n)));
+    let (mut turns, (&line, others)) = (FairShare::default(), jobs.split_last().unwrap());
+    let mut run = |rivals: &[JobId]| {
+        turns.retain(rivals.iter().copied());
+        let job = turns.choose(rivals.iter().copied()).unwrap();
+        turns.start(job);
+        turns.charge(job, Duration::from_millis(if job == line { 1 } else { 100 }));
+        turns.stop(job);
+        job
+    };
+    let waits = [(); 20].map(|()| {
+        run(others);
+        (0..).take_while(|_| run(&jobs) != line).count()
+    });
+    assert!(waits.iter().sum::<usize>() <= 30, "{waits:?}");
 }
