@@ -406,7 +406,7 @@ fn a_line_of_short_tasks_does_not_wait_for_a_round_at_each_step() {
         turns.retain(rivals.iter().copied());
         let job = turns.choose(rivals.iter().copied()).unwrap();
         turns.start(job);
-        turns.charge(job, Duration::from_millis(if job == line { 1 } else { 100 }));
+        turns.charge(job, Duration::from_millis(if job == line { 1 } else { 90 + job.serial() }));
         turns.stop(job);
         job
     };
@@ -414,5 +414,5 @@ fn a_line_of_short_tasks_does_not_wait_for_a_round_at_each_step() {
         run(others);
         (0..).take_while(|_| run(&jobs) != line).count()
     });
-    assert!(waits.iter().sum::<usize>() <= 30, "{waits:?}");
+    assert!(waits.iter().sum::<usize>() <= 20, "{waits:?}");
 }
