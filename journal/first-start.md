@@ -35,7 +35,7 @@ An image of its folder beside two wiped ones founded the bank again, with 0 of 1
 
 **Our wrong guesses.** One right seemed enough for a restore. But a folder that was restored and then overlooked keeps its right for ever. And it seemed better to spend a right at the first entry, so that a roll call which fails could be repeated.
 But a seat that answers and never gets that entry then keeps its right, and with the overlooked one makes a majority. So the caller remembers which empty *process* was excused, and can call again.
-The price is a wait for `disk-gone` if a restored replica, or the empty one, is killed in that roll call: 7 of 16 kills that were aimed at it.
+That left a wait for `disk-gone` after a kill in that roll call, so the empty folder [now saves its excuse](bugs/kill-in-a-restores-first-roll-call.md).
 
 ## The emblems
 

@@ -40,6 +40,8 @@ pub enum Past {
         /// No entry of that came after this one. It is 0 if there was none.
         last_index: u64,
     },
+    /// It stands in for a backup that is missing, and was there before its bank's first start.
+    Excused,
 }
 
 /// A change to the disk. Writes must become durable in order, each whole or not at all.
@@ -56,6 +58,8 @@ pub enum Write {
     Blob(Blob),
     /// Replaces [`Saved::past`].
     Past(Option<Past>),
+    /// Changes nothing, but takes as long as an [`Append`] would.
+    Probe,
 }
 
 /// New entries, and the state that goes with them.
@@ -214,7 +218,7 @@ impl Saved {
                 self.snapshot = Some(snapshot);
             }
             Write::Past(past) => self.past = past,
-            Write::Compact(_) | Write::Blob(_) => {}
+            Write::Compact(_) | Write::Blob(_) | Write::Probe => {}
         }
     }
 

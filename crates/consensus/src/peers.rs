@@ -457,6 +457,7 @@ mod tests {
             seats_saved_at: 0,
             may_start: false,
             founding: None,
+            excuses: BTreeSet::new(),
             gone: BTreeSet::new(),
             is_short_of_room: false,
             is_out_of_room: false,

@@ -109,6 +109,8 @@ pub struct Presence {
     pub may_start: bool,
     /// If so, and the bank is new: its seats, for blank replicas to copy.
     pub founding: Option<Configuration>,
+    /// The blank processes that it has seen before that start.
+    pub excuses: BTreeSet<Id>,
     /// The seats whose disks it has been told are gone.
     pub gone: BTreeSet<Address>,
     pub is_short_of_room: bool,

@@ -63,6 +63,20 @@ fn a_restore_does_without_a_backup_even_on_slow_disks() {
 }
 
 #[test]
+fn a_kill_at_any_moment_of_a_restore_that_lacks_a_backup_needs_no_operator() {
+    for moment in 0..150 {
+        let (mut cluster, backup) = backed_up(moment);
+        restore(&mut cluster, &backup, &[0, 1]);
+        cluster.machines[2].disk = MemoryDisk::default();
+        (0..3).for_each(|n| cluster.start(n));
+        cluster.run(ms(moment / 3));
+        cluster.kill(moment as usize % 3);
+        cluster.start(moment as usize % 3);
+        cluster.expect_health(3, ms(5000));
+    }
+}
+
+#[test]
 fn images_of_a_restore_wait_beside_a_folder_that_was_released() {
     for seed in 0..10 {
         let (mut cluster, backup) = backed_up(seed);

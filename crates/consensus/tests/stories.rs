@@ -658,8 +658,8 @@ fn a_majority_that_finds_its_disks_recovered_does_not_wait_for_one_that_stays_sl
         for n in (0..3).filter(|&n| n != seed as usize % 3) {
             cluster.machines[n].sync_time = ms(1);
         }
-        // They find that out by their next write, which may have to wait for one of the slow disk's.
-        cluster.expect_progress(ms(8000));
+        // The longest are those in which the slow one has already been elected.
+        cluster.expect_progress(ms(5100));
     }
 }
 

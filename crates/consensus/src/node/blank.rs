@@ -14,9 +14,13 @@ impl Consensus {
     pub(super) fn review_past(&mut self) {
         let past = match (self.past, self.peers.leader()) {
             _ if self.node.raft.raft_log.persisted > 0 => None,
+            (None, None) if self.peers.present().any(|it| it.excuses.contains(&self.id())) => {
+                self.first_start.is_saving_excuse = true;
+                Some(Past::Excused)
+            }
             (Some(Past::Outdated { .. }), _) | (_, None) => self.past,
             // A spare may stay blank for ever, and its disk counts as bad no longer.
-            (Some(Past::Damaged), Some(it)) if it.seats.contains(&self.config.address) => self.past,
+            (Some(_), Some(it)) if it.seats.contains(&self.config.address) => self.past,
             (_, Some(_)) => None,
         };
         if std::mem::replace(&mut self.past, past) != past {
@@ -33,7 +37,7 @@ impl Consensus {
     /// Whether a blank replica is known not to have forgotten, without a fault, that the seats have moved.
     fn is_excused(&self, blank: &Presence) -> bool {
         let has_reason = match blank.past {
-            Some(Past::Damaged) => true,
+            Some(Past::Damaged | Past::Excused) => true,
             // That log ended no later than ours began, so it would have answered too.
             Some(Past::Outdated { last_index }) => {
                 (1..=self.last().start_of_era()).contains(&last_index)
@@ -43,7 +47,8 @@ impl Consensus {
         // A leader has seen it while the seat was still there.
         let is_learner =
             self.configuration.learners.iter().any(|learner| learner.id == blank.name.id);
-        has_reason || is_learner || self.first_start.excuses(blank)
+        // One with a past of its own has no room to save its excuse.
+        has_reason || is_learner || blank.past.is_some() && self.first_start.excuses(blank)
     }
 }
 

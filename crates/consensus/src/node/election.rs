@@ -12,7 +12,7 @@ use super::Consensus;
 use super::fitness::DISK_PATIENCE;
 use crate::configuration::{Id, Replica};
 use crate::wire::{Fitness, Name, Presence};
-use crate::{Entry, Output, Term};
+use crate::{Entry, Output, Term, Write};
 
 /// How long a follower stands by a silent leader, and refuses to vote for another.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -29,6 +29,9 @@ const MAX_DOUBLINGS: u32 = 16;
 const IDLE_DOUBLINGS: u32 = 2;
 /// Two syncs of the slowest disk with which P5 holds. No election may fail for that, even at its first write.
 const SLOWEST_SOUND_WRITE: Duration = Duration::from_millis(500);
+/// How often in a term a replica tries its own disk. Each may hold up its vote if the disk is still slow, and the first
+/// may end only as the disk recovers.
+const OWN_PROBES: u32 = 2;
 
 /// How long a bank is without a leader before an operator is told why.
 const FIRST_COMPLAINT: Duration = Duration::from_secs(3);
@@ -72,6 +75,8 @@ pub struct Election {
     /// The last empty entry by which a leader has tried the others' disks.
     probe: u64,
     wait_for_writer: WaitForWriter,
+    /// The last term in which it has tried its own disk, and how often.
+    own_probes: (Term, u32),
     /// The term whose leader has said that it stepped down. Its late messages mean nothing.
     pub resigned: Term,
 }
@@ -156,6 +161,7 @@ impl Consensus {
             self.election.began = (self.term(), now);
             self.wait_for_election();
         }
+        self.probe_own_disk();
         let is_anyone_writing = self.peers.present().any(|it| it.is_writing);
         self.election.wait_for_writer = match (self.election.wait_for_writer, is_anyone_writing) {
             _ if !self.disk.is_idle() => WaitForWriter::NotBegun,
@@ -234,6 +240,21 @@ impl Consensus {
             self.election.probe = last + 1;
             let (position, data) = Default::default();
             self.append(Entry { position, is_configuration: false, data });
+        }
+    }
+
+    /// A replica that waits for another's write only because its own last one was slow finds out whether that is over.
+    fn probe_own_disk(&mut self) {
+        let (term, probes) = self.election.own_probes;
+        let probes = if term == self.term() { probes } else { 0 };
+        if self.disk.is_idle()
+            && probes < OWN_PROBES
+            && self.disk.took[1] > SLOWEST_SOUND_WRITE
+            && self.awaits_a_writer()
+            && self.is_electable_by(|it| !it.is_writing)
+        {
+            self.election.own_probes = (self.term(), probes + 1);
+            self.disk.write(Write::Probe);
         }
     }
 

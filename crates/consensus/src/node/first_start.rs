@@ -5,6 +5,8 @@
 //! the start. No rule on the folders can tell the two cases apart. So the start needs a *right*, which is kept
 //! where no image has it, and is spent before the bank can have a leader.
 //!
+//! A roll call may fail once the rights are spent. So an empty folder first saves that it was there while they were not.
+//!
 //! `models/src/first_start.rs` checks this, and the [emblems](crate::configuration::Configuration::emblems) of a restore.
 
 use std::collections::BTreeSet;
@@ -22,13 +24,15 @@ pub struct FirstStart {
     found: Option<(Term, Position)>,
     has_right: bool,
     /// The blank processes that ran while the bank had not started. Whatever they lack, they have never had.
-    excused: BTreeSet<Id>,
+    pub excused: BTreeSet<Id>,
+    /// Whether this process is one of those, and its folder does not say so yet.
+    pub is_saving_excuse: bool,
 }
 
 impl FirstStart {
     pub fn new(term: Term, last: Position) -> FirstStart {
         let found = (last.index > 0).then_some((term, last));
-        FirstStart { found, has_right: false, excused: BTreeSet::new() }
+        FirstStart { found, has_right: false, excused: BTreeSet::new(), is_saving_excuse: false }
     }
 
     pub fn excuses(&self, blank: &Presence) -> bool {
@@ -55,6 +59,7 @@ impl Consensus {
     }
 
     pub(super) fn review_first_start(&mut self) {
+        self.first_start.is_saving_excuse &= !self.disk.is_idle();
         if !self.awaits_first_start() {
             return;
         }

@@ -93,7 +93,8 @@ impl Consensus {
             let is_allowed = self.may_start() || self.peers.present().any(|it| it.may_start);
             (!is_allowed && !seats(&is_blank).is_empty()).then_some(Need::FirstStart)
         } else {
-            let empty = seats(&is_awaited);
+            let is_excused = |it: &Presence| self.first_start.excuses(it);
+            let empty = seats(&|it| is_awaited(it) && !self.peers.at(it).is_some_and(is_excused));
             (!empty.is_empty()).then_some(Need::SeatsFolders(empty))
         }
     }

@@ -43,7 +43,7 @@ impl Disk {
         let last = match &write {
             Write::Append(append) => append.entries.last().map(|it| Held::Last(it.position)),
             Write::Install(snapshot) => Some(Held::Installed(snapshot.position)),
-            Write::Compact(_) | Write::Blob(_) | Write::Past(_) => None,
+            Write::Compact(_) | Write::Blob(_) | Write::Past(_) | Write::Probe => None,
         };
         self.queue.push_back(write);
         self.issued += 1;

@@ -220,7 +220,7 @@ impl Folder {
                 Write::Append(it) => {
                     !it.entries.is_empty() || (it.term, it.commit) != (last.term, last.commit)
                 }
-                Write::Install(_) => true,
+                Write::Install(_) | Write::Probe => true,
                 Write::Compact(_) | Write::Blob(_) | Write::Past(_) => false,
             };
             if let Write::Install(_) | Write::Blob(_) = write {
@@ -230,6 +230,7 @@ impl Folder {
             match write {
                 Write::Append(append) => self.record.append.extend(append),
                 Write::Past(past) => past::write(&self.dir, past)?,
+                Write::Probe => {}
                 Write::Install(snapshot) => self.install(&snapshot)?,
                 Write::Compact(snapshot) => self.line_up(snapshot),
                 Write::Blob(blob) => blobs::write(&self.dir, &blob)?,

@@ -17,6 +17,7 @@ pub fn read(dir: &Path) -> Option<Past> {
     let text = fs::read_to_string(dir.join(WHY_EMPTY)).ok()?;
     match Vec::from_iter(text.strip_suffix('\n')?.split(' '))[..] {
         ["damaged"] => Some(Past::Damaged),
+        ["excused"] => Some(Past::Excused),
         ["outdated", index] => Some(Past::Outdated { last_index: index.parse().ok()? }),
         _ => None,
     }
@@ -30,6 +31,7 @@ pub fn write(dir: &Path, past: Option<Past>) -> Result<(), Error> {
     let line = match past {
         None => return sync_dir(dir),
         Some(Past::Damaged) => "damaged".into(),
+        Some(Past::Excused) => "excused".into(),
         Some(Past::Outdated { last_index }) => format!("outdated {last_index}"),
     };
     // A full disk must not stop a replica that has nothing else to write.
@@ -70,7 +72,7 @@ mod tests {
         let dir = created();
         fs::remove_file(dir.path().join(END)).unwrap();
         assert_eq!([(); 2].map(|()| at_next_start(dir.path())), [Some(Past::Damaged); 2]);
-        for past in [Some(Past::Outdated { last_index: u64::MAX }), None] {
+        for past in [Some(Past::Outdated { last_index: u64::MAX }), Some(Past::Excused), None] {
             Folder::open(dir.path(), BankId::FIRST).unwrap().0.write([Write::Past(past)]).unwrap();
             assert_eq!(at_next_start(dir.path()), past);
         }
