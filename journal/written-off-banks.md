@@ -84,6 +84,7 @@ and the judge held the second job's runs against the first one's verdict. It now
 With that clock held back by a preloaded library, a bank that was written off meanwhile gave a lost job's verdict.
 
 **What it trusts.** A hypervisor that freezes a VM may stop every clock in it. The replica then sees the first bank vanish and nothing else, as a sound replica does in an outage. The time of day is no help, since it may jump.
+So each query now [waits for an echo](bugs/thawed-bank-confirmed-jobs.md), which leaves only a thawed bank that is also cut off, without a witness.
 
 ## What it costs
 

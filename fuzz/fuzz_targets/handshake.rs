@@ -25,7 +25,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let security = if tls { CREDENTIALS.clone() } else { Security::default() };
     let stream = tokio::io::join(Cursor::new(bytes), tokio::io::sink());
     let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
-    let handshake = answer(stream, "stranger", &security, |_, stream| Ok(stream));
+    let handshake = answer(stream, "stranger", &security);
     let admitted = runtime.block_on(handshake).is_ok();
     assert!(!(tls && admitted), "a stranger got in");
 });

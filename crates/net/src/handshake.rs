@@ -61,7 +61,7 @@ pub struct Hello {
     pub version: u32,
     /// Whether the sender has credentials.
     pub tls: bool,
-    /// The [`Service`] that the dialer wants, by number.
+    /// The [`Service`] that the dialer wants, by number. A replica that calls a bank sets the top bit too.
     pub service: u8,
 }
 
@@ -105,6 +105,23 @@ impl Hello {
     }
 }
 
+/// Keeps another bank out of the [`Lobby`](crate::Lobby). TLS then shows whether it is one.
+const OF_A_REPLICA: u8 = 0x80;
+
+/// A dialer's hello that has been answered, and has passed.
+#[derive(Clone, Copy)]
+pub(crate) struct Greeting {
+    hello: Hello,
+    pub service: Service,
+}
+
+impl Greeting {
+    /// Whether it is from one of a bank's workers or clients, of which there may be thousands, and TLS is to follow.
+    pub fn is_of_the_crowd(self) -> bool {
+        self.hello.tls && self.hello.service == Service::Bank as u8
+    }
+}
+
 /// How long a peer may take over the handshake.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -141,7 +158,10 @@ async fn greet(
     on_answer: impl Fn(),
 ) -> Result<Connection, NetError> {
     let version = security.earlier_version.unwrap_or(VERSION);
-    let ours = Hello { version, tls: security.has_credentials(), service: service as u8 };
+    let tls = security.has_credentials();
+    let is_bank = tls && service == Service::Bank && security.credential().role == Role::Replica;
+    let ours =
+        Hello { version, tls, service: service as u8 | if is_bank { OF_A_REPLICA } else { 0 } };
     stream.write_all(&ours.encode()).await?;
     ours.check(Hello::read(&mut stream, peer).await?, peer)?;
     on_answer();
@@ -160,25 +180,45 @@ async fn greet(
 }
 
 /// The listening side of the handshake. A [`Listener`](crate::Listener) does this for each peer.
-///
-/// `route` may move the stream to another runtime once its service is known.
 pub async fn answer<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
     mut stream: S,
     peer: &str,
     security: &Security,
-    route: impl FnOnce(Service, S) -> io::Result<S>,
 ) -> Result<(Service, Connection), NetError> {
-    let theirs = Hello::read(&mut stream, peer).await?;
+    let greeting = answer_hello(&mut stream, peer, security).await?;
+    finish(stream, peer, greeting, security, |_| Ok(())).await
+}
+
+/// Its first step, which costs next to nothing.
+pub(crate) async fn answer_hello(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    peer: &str,
+    security: &Security,
+) -> Result<Greeting, NetError> {
+    let theirs = Hello::read(stream, peer).await?;
     let ours = Hello { version: VERSION, tls: security.has_credentials(), ..theirs };
     stream.write_all(&ours.encode()).await?;
     ours.check(theirs, peer)?;
     let service =
         [Service::Consensus, Service::Bank, Service::Tables, Service::Revocations, Service::Stop]
             .into_iter()
-            .find(|&service| service as u8 == theirs.service)
+            .find(|&service| service as u8 == theirs.service & !OF_A_REPLICA)
             .ok_or_else(|| NetError::NotAllback(peer.into()))?;
-    let stream = route(service, stream)?;
-    let Some(tls) = &security.tls else { return Ok((service, Connection::plain(stream, peer))) };
+    Ok(Greeting { hello: theirs, service })
+}
+
+/// The rest. `route` may move the stream to another runtime, once the peer is let in.
+pub(crate) async fn finish<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
+    mut stream: S,
+    peer: &str,
+    Greeting { hello: theirs, service }: Greeting,
+    security: &Security,
+    route: impl FnOnce(&mut S) -> io::Result<()>,
+) -> Result<(Service, Connection), NetError> {
+    let Some(tls) = &security.tls else {
+        route(&mut stream)?;
+        return Ok((service, Connection::plain(stream, peer)));
+    };
 
     let (read_bytes, write_bytes) = call_bytes(service);
     let stream = BufReader::with_capacity(read_bytes, stream);
@@ -187,7 +227,11 @@ pub async fn answer<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
     if Hello::read(&mut stream, peer).await? != theirs {
         return Err(NetError::NotAllback(peer.into()));
     }
-    let credential = shown_by(stream.get_ref().1, peer, |role| service.admits(role))?;
+    let fits = |role| match theirs.service & OF_A_REPLICA {
+        0 => service.admits(role),
+        _ => role == Role::Replica,
+    };
+    let credential = shown_by(stream.get_ref().1, peer, fits)?;
     if tls.awaits_revocations.load(SeqCst) {
         return Err(NetError::Closed);
     }
@@ -215,6 +259,7 @@ pub async fn answer<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
             NetError::Doubted
         });
     }
+    route(stream.get_mut().0.get_mut())?;
     let stream = Revocable::new(stream, credential, &tls.revoked);
     Ok((service, Connection::new(stream, peer, credential)))
 }

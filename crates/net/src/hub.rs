@@ -33,6 +33,8 @@ pub struct Hub {
     refusal: Option<NetError>,
     /// By how much the links of watchers, clients and operators may have grown since they were weighed.
     unweighed: usize,
+    /// After how long the core hears of each step of a dial.
+    slow_dial: Duration,
 }
 
 impl Hub {
@@ -41,7 +43,22 @@ impl Hub {
         let (sender, reports) = mpsc::unbounded_channel();
         let inbox = Inbox { reports: sender, room: Arc::new(Semaphore::new(MAX_UNREAD_BYTES)) };
         let links = FxHashMap::default();
-        Hub { service, security, links, accepted: 0, inbox, reports, refusal: None, unweighed: 0 }
+        Hub {
+            service,
+            security,
+            links,
+            accepted: 0,
+            inbox,
+            reports,
+            refusal: None,
+            unweighed: 0,
+            slow_dial: SLOW_DIAL,
+        }
+    }
+
+    /// Has the core hear at once that a bank's replica is there, before that has got to the handshake.
+    pub fn report_every_step(&mut self) {
+        self.slow_dial = Duration::ZERO;
     }
 
     /// Carries out a command without waiting. A link whose peer falls too far behind is closed.
@@ -50,8 +67,9 @@ impl Hub {
             LinkCommand::Dial(id, address) => {
                 let (service, security) = (self.service, self.security.clone());
                 let (reports, began) = (self.inbox.reports.clone(), Instant::now());
+                let slow_dial = self.slow_dial;
                 let on_answer = move || {
-                    if service == Service::Bank && began.elapsed() >= SLOW_DIAL {
+                    if service == Service::Bank && began.elapsed() >= slow_dial {
                         let _ = reports.send(LinkReport::Progress(id, 0));
                     }
                 };

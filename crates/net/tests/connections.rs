@@ -239,3 +239,37 @@ async fn a_banks_caller_leaves_less_for_its_kernel_if_less_gets_through() {
     let (mut connection, frame) = (connection.unwrap(), [0; 32 << 10]);
     assert!(timeout(Duration::from_millis(200), connection.send(&frame)).await.is_err());
 }
+
+#[tokio::test]
+async fn replicas_pass_the_callers_that_wait_in_the_lobby() {
+    let dir = tempfile::tempdir().unwrap();
+    make_credentials(dir.path()).unwrap();
+    let load = |role| Security::load(Some(dir.path()), &[role]).unwrap();
+    let mut listener = Listener::bind("127.0.0.1:0", load(Role::Replica)).await.unwrap();
+    let (address, mut lobby) = (listener.local_addr().to_string(), listener.open_lobby());
+    tokio::spawn(async move {
+        loop {
+            listener.accept().await.1.send(b"in").await.unwrap();
+        }
+    });
+    let mut crowd = Vec::new();
+    for _ in 0..100 {
+        let mut caller = TcpStream::connect(&address).await.unwrap();
+        let hello = Hello { version: VERSION, tls: true, service: Service::Bank as u8 };
+        caller.write_all(&hello.encode()).await.unwrap();
+        caller.read_exact(&mut [0; Hello::BYTES]).await.unwrap();
+        crowd.push(caller);
+    }
+    for service in [Service::Consensus, Service::Bank] {
+        let mut link = connect(&address, service, &load(Role::Replica)).await.unwrap();
+        assert_eq!(link.recv().await.unwrap(), "in");
+    }
+    assert!(lobby.crowd().is_large());
+
+    drop(crowd);
+    let worker = load(Role::Worker);
+    let (dialed, accepted) =
+        tokio::join!(connect(&address, Service::Bank, &worker), lobby.accept());
+    assert!(dialed.is_ok() && !lobby.crowd().is_large());
+    assert_eq!(accepted.unwrap().credential(), worker.credential());
+}

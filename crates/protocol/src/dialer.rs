@@ -37,6 +37,16 @@ pub struct Dialer {
     leader: Option<LinkId>,
     next_link: u64,
     commands: VecDeque<LinkCommand>,
+    backoff: Option<Backoff>,
+}
+
+/// Spreads out the dials of callers that have long had no leader, since they would all come as the bank starts.
+#[derive(Debug)]
+struct Backoff {
+    longest: Duration,
+    random: fastrand::Rng,
+    /// When a leader was last heard.
+    served_at: Time,
 }
 
 #[derive(Debug)]
@@ -64,6 +74,8 @@ struct Line {
     sent_at: Time,
     pinged_at: Time,
     verified_at: Time,
+    /// Whether anything has come, if only from the peer's kernel.
+    has_answered: bool,
     /// The leader has spoken since this link's hello, which is therefore out of date. It is closed at this time,
     /// unless a new hello is called for.
     stands_by_until: Option<Time>,
@@ -73,9 +85,26 @@ impl Dialer {
     /// A dialer whose links are numbered from `first_link`.
     pub fn new(addresses: &[Address], first_link: u64) -> Self {
         let (replicas, commands) = Default::default();
-        let mut dialer = Dialer { replicas, leader: None, next_link: first_link, commands };
+        let mut dialer =
+            Dialer { replicas, leader: None, next_link: first_link, commands, backoff: None };
         dialer.learn(addresses);
         dialer
+    }
+
+    /// Has it wait longer before each new dial: at random, for up to as long as it has had no leader,
+    /// and at most for the `longest`. That is not for a caller with a lease to lose.
+    pub fn back_off(&mut self, longest: Duration, seed: u64) {
+        let random = fastrand::Rng::with_seed(seed);
+        self.backoff = Some(Backoff { longest, random, served_at: Time::ZERO });
+    }
+
+    /// Gives the replica that has just been seen to lead a head start, which spares the others a handshake.
+    pub fn expect_leader(&mut self, address: &Address, now: Time) {
+        for other in self.replicas.iter_mut().filter(|it| it.address != *address) {
+            if let DialState::Closed { redial_at } = &mut other.state {
+                *redial_at = now + GIVE_UP;
+            }
+        }
     }
 
     /// Adds replicas to try. The leader's own list replaces them.
@@ -91,6 +120,17 @@ impl Dialer {
     /// Every replica known.
     pub fn addresses(&self) -> Vec<Address> {
         self.replicas.iter().map(|replica| replica.address.clone()).collect()
+    }
+
+    /// The addresses at which something answers, even if it is slow or of another bank.
+    pub fn answering(&self) -> Vec<Address> {
+        let answers = |it: &&Candidate| it.is_wrong || it.answers();
+        self.replicas.iter().filter(answers).map(|replica| replica.address.clone()).collect()
+    }
+
+    /// Whether any replica is there, even one that does not lead or has yet to get to this caller.
+    pub fn is_answered(&self) -> bool {
+        self.replicas.iter().any(|it| !it.is_wrong && it.answers())
     }
 
     /// Every link that is open.
@@ -137,11 +177,12 @@ impl Dialer {
             LinkEvent::Sound(link) => {
                 // What its machine has taken is the ping before the one that went with the probe.
                 let line = self.line(*link)?;
+                line.has_answered = true;
                 line.sound_for = line.pinged_at.saturating_sub(line.silent_since + PING);
                 None
             }
             LinkEvent::Closed(link) => {
-                self.close(*link, now + REDIAL);
+                self.fail(*link, REDIAL, now);
                 None
             }
         }
@@ -160,7 +201,7 @@ impl Dialer {
                 let replica = self.replicas.iter().find(|replica| replica.link() == Some(link));
                 let address = replica.map(|replica| &replica.address);
                 tracing::warn!(address, "closing a link to a bank because of a {malformed}");
-                self.close(link, now + REDIAL);
+                self.fail(link, REDIAL, now);
                 return None;
             }
         };
@@ -190,12 +231,12 @@ impl Dialer {
                 Some(message)
             }
             FromBank::TurnedAway(_) => {
-                self.close(link, now + GIVE_UP);
+                self.fail(link, GIVE_UP, now);
                 Some(message)
             }
             // Any other address may lead to the right bank, however long that has no leader.
             FromBank::WrongBank(reason) => {
-                self.close(link, now + GIVE_UP);
+                self.fail(link, GIVE_UP, now);
                 let are_all_wrong = self.replicas.iter().all(|replica| replica.is_wrong);
                 Some(if are_all_wrong {
                     FromBank::TurnedAway(reason)
@@ -241,7 +282,9 @@ impl Dialer {
                     let dial = LinkCommand::Dial(link, replica.address.clone());
                     self.commands.extend([dial, hello(link)]);
                 }
-                &mut DialState::Open(line) if line.ends_at() <= now => self.close(line.link, now),
+                &mut DialState::Open(line) if line.ends_at() <= now => {
+                    self.fail(line.link, Duration::ZERO, now)
+                }
                 DialState::Open(line) if doubts && line.stands_by_until.is_some() => {
                     (line.stands_by_until, line.pinged_at) = (None, now);
                     self.commands.push_back(hello(line.link));
@@ -286,7 +329,20 @@ impl Dialer {
         self.leading().and_then(Candidate::line).map_or(Time::ZERO, |it| it.silent_since + DOUBT)
     }
 
+    /// Closes a link that has come to nothing, and dials again after the `least` wait or more.
+    fn fail(&mut self, link: LinkId, least: Duration, now: Time) {
+        let heard_at = self.heard_at();
+        let more = self.backoff.as_mut().map_or(Duration::ZERO, |it| {
+            let lost_for = now.saturating_sub(heard_at.unwrap_or(it.served_at));
+            lost_for.min(it.longest).mul_f32(it.random.f32())
+        });
+        self.close(link, now + least + more);
+    }
+
     fn close(&mut self, link: LinkId, redial_at: Time) {
+        if let Some((heard_at, backoff)) = self.heard_at().zip(self.backoff.as_mut()) {
+            backoff.served_at = heard_at;
+        }
         if let Some(replica) = self.replicas.iter_mut().find(|it| it.link() == Some(link)) {
             replica.state = DialState::Closed { redial_at };
             self.commands.push_back(LinkCommand::Close(link));
@@ -312,6 +368,10 @@ impl Dialer {
 }
 
 impl Candidate {
+    fn answers(&self) -> bool {
+        self.line().is_some_and(|it| it.has_answered)
+    }
+
     fn line(&self) -> Option<&Line> {
         match &self.state {
             DialState::Open(line) => Some(line),
@@ -336,12 +396,14 @@ impl Line {
             sent_at,
             pinged_at,
             verified_at,
+            has_answered: false,
             stands_by_until: None,
         }
     }
 
     fn hear(&mut self, now: Time) {
         (self.heard_at, self.silent_since, self.sound_for) = (now, now, Duration::ZERO);
+        self.has_answered = true;
     }
 
     /// Each side must hear the other, so silence either way calls for a ping.
@@ -366,4 +428,40 @@ fn a_name_whose_replica_answers_and_never_leads_is_looked_up_again() {
         lookups += commands.filter(|it| matches!(it, LinkCommand::Verify(_))).count();
     }
     assert_eq!(lookups, 2);
+}
+
+#[test]
+fn callers_that_have_long_been_refused_dial_seldom_and_apart() {
+    let (bank, caller) = (crate::BankId::FIRST, || crate::message::Caller::Reader);
+    let (longest, mut dials) = (Duration::from_secs(4), Vec::new());
+    for seed in 0..100 {
+        let (mut dialer, mut now) = (Dialer::new(&["a:1".into()], 0), Time::ZERO);
+        dialer.back_off(longest, seed);
+        while now < Time::from_secs(30) {
+            dialer.handle_timeout(now, || Hello {
+                cluster: None,
+                bank,
+                position: 0,
+                caller: caller(),
+            });
+            let link = dialer.links().next().unwrap();
+            dialer.handle_link(&LinkEvent::Closed(link), now);
+            assert!(dialer.poll_timeout() <= now + REDIAL + longest.min(now));
+            now = dialer.poll_timeout();
+        }
+        dials.push(now);
+    }
+    let within_half_a_second = dials.iter().filter(|at| at.as_millis() < 30_500).count();
+    assert!(within_half_a_second < 40, "{within_half_a_second} of 100");
+}
+
+#[test]
+fn the_others_are_dialed_only_if_the_expected_leader_is_late() {
+    let (bank, caller) = (crate::BankId::FIRST, || crate::message::Caller::Reader);
+    let mut dialer = Dialer::new(&["a:1".into(), "b:1".into(), "c:1".into()], 0);
+    dialer.expect_leader(&"b:1".into(), Time::ZERO);
+    for (now, links) in [(Time::ZERO, 1), (GIVE_UP, 3)] {
+        dialer.handle_timeout(now, || Hello { cluster: None, bank, position: 0, caller: caller() });
+        assert_eq!(dialer.links().count(), links);
+    }
 }

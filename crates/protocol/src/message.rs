@@ -133,6 +133,10 @@ pub enum ToBank<'a> {
     Kept(crate::reserve::Kept),
     /// A worker has heard its [notice](FromBank::Notice).
     Noticed,
+    /// From another bank, which must know that it is still spoken to: send this number back.
+    Echo(u64),
+    /// A worker has lately waited long for cores, so its silence on this link need not mean that it is gone.
+    Starved,
 }
 
 /// What a bank sends to a caller.
@@ -235,7 +239,7 @@ pub enum FromBank<'a> {
     /// This bank takes batches. Until it has said so on a link, it may be in doubt, and is given no work.
     Trading,
     /// That bank has fewer workers: go there, if that loses no work and the operator named no bank.
-    MoveTo(BankId),
+    MoveTo(BankInfo),
     /// A revoked node may know the worker's secret: let the running tasks finish, leave, and join anew.
     Rejoin,
     /// The jobs whose windows are not as usual. Each link begins with none.
@@ -268,6 +272,8 @@ pub enum FromBank<'a> {
         /// At most so many.
         runs: u32,
     },
+    /// The number that the calling bank has asked to have back.
+    Echo(u64),
 }
 
 /// Who is calling, and whom they expect.
@@ -603,6 +609,8 @@ pub enum Query {
         /// The page's number.
         page: u64,
     },
+    /// What a worker must know before it starts. Any bank finds that out from the others.
+    Clearance,
 }
 
 /// The answer to a [`Query`].
@@ -662,4 +670,11 @@ pub enum Answer {
     Refused(Refusal),
     /// A page of a cut.
     Page(Page),
+    /// What a worker must know before it starts.
+    Clearance {
+        /// Every credential whose revocation has been confirmed to an operator.
+        revoked: Vec<Credential>,
+        /// Whether this bank is known to be a member that is not being removed.
+        stays: bool,
+    },
 }

@@ -12,7 +12,7 @@
 //!                 Output                 written
 //! ```
 //!
-//! A fourth does the handshakes of those who call. What reads all of the state, as a snapshot does, is left to a forked child once it is large.
+//! Two more do the handshakes of those who call. What reads all of the state, as a snapshot does, is left to a forked child once it is large.
 
 mod bridge;
 mod create;

@@ -1,23 +1,26 @@
-//! The thread that answers the replica's port.
+//! The threads that answer the replica's port.
 //!
 //! A handshake takes half a millisecond of a core, and all of a bank's workers call at once when they doubt its leader.
 //! On the consensus thread they would delay its heartbeats, and so bring about the election that they feared.
+//! So they have a thread of their own, the [`Lobby`]'s, and the other replicas and banks never wait behind them.
 
-use std::thread::{self, JoinHandle};
+use std::thread::JoinHandle;
 
-use allback_net::{Connection, Listener, Security, Service};
+use allback_net::{Connection, Crowd, Listener, Lobby, Security, Service};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::oneshot;
 
 use crate::stop::Call;
+use crate::turns::spawn;
 use crate::{Error, turns};
 
 /// Dropping it closes the port.
 pub(crate) struct Porter {
     /// The connections from other replicas.
     pub replicas: UnboundedReceiver<Connection>,
-    thread: Option<JoinHandle<()>>,
+    pub crowd: Crowd,
+    threads: Vec<JoinHandle<()>>,
 }
 
 /// Where all other connections go.
@@ -37,14 +40,15 @@ impl Porter {
         let ((replicas_out, replicas), (bound_out, bound)) =
             (unbounded_channel(), oneshot::channel());
         let (runtime, consensus) = (turns::runtime()?, Handle::current());
+        let callers = server.callers.clone();
         let answer = async move {
             let mut listener = match Listener::bind(&address, security).await {
                 Ok(listener) => listener,
                 Err(error) => return drop(bound_out.send(Err(error))),
             };
-            let _ = bound_out.send(Ok(()));
             listener.serve_on(Service::Bank, server.runtime);
             listener.serve_on(Service::Consensus, consensus);
+            let _ = bound_out.send(Ok(listener.open_lobby()));
             loop {
                 tokio::select! {
                     accepted = listener.accept() => match accepted {
@@ -57,17 +61,25 @@ impl Porter {
                 }
             }
         };
-        let thread =
-            thread::Builder::new().name("porter".into()).spawn(move || runtime.block_on(answer));
-        let porter = Porter { replicas, thread: Some(thread.map_err(Error::System)?) };
-        bound.await.map_err(|_| Error::Panicked)??;
+        let threads = vec![spawn("porter", move || runtime.block_on(answer))?];
+        let mut porter = Porter { replicas, crowd: Crowd::default(), threads };
+        let lobby = bound.await.map_err(|_| Error::Panicked)??;
+        porter.crowd = lobby.crowd();
+        let runtime = turns::runtime()?;
+        porter.threads.push(spawn("lobby", move || runtime.block_on(usher(lobby, callers)))?);
         Ok(porter)
+    }
+}
+
+async fn usher(mut lobby: Lobby, callers: UnboundedSender<Connection>) {
+    while let Some(connection) = lobby.accept().await {
+        _ = callers.send(connection);
     }
 }
 
 impl Drop for Porter {
     fn drop(&mut self) {
         self.replicas.close();
-        self.thread.take().map(JoinHandle::join);
+        self.threads.drain(..).for_each(|thread| _ = thread.join());
     }
 }

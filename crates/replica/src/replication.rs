@@ -10,7 +10,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use allback_consensus::{Append, Config, Consensus, Output, Saved, Settings, Write};
-use allback_net::{Connection, Hub, Security, Service};
+use allback_net::{Connection, Crowd, Hub, Security, Service};
 use allback_protocol::BankId;
 use allback_protocol::link::Address;
 use allback_protocol::wait::Wait;
@@ -25,7 +25,7 @@ use crate::pace::{Mark, Pace};
 use crate::porter::{Porter, ServersDoor};
 use crate::restart_token::TokenFile;
 use crate::stop::Call;
-use crate::turns::{self, Alarm};
+use crate::turns::{self, Alarm, spawn};
 use crate::{Error, Folder, Options, Request, random, revocations};
 
 /// A replicated log that runs on threads of its own. Dropping it stops them.
@@ -34,6 +34,8 @@ pub struct Replication {
     pub outputs: Outputs,
     /// Connections from workers and other banks, which arrive at the same port as other replicas'.
     pub callers: UnboundedReceiver<Connection>,
+    /// Those of them that wait for their handshakes.
+    pub(crate) crowd: Crowd,
     /// An operator's orders to stop.
     pub(crate) calls: UnboundedReceiver<Call>,
     requests: Option<UnboundedSender<Request>>,
@@ -165,7 +167,7 @@ impl Replication {
                     return Ok(());
                 }
             };
-            let _ = listening_out.send(Ok(()));
+            let _ = listening_out.send(Ok(porter.crowd.clone()));
             let driver = Driver {
                 consensus: Consensus::new(config, saved, Duration::ZERO),
                 right,
@@ -212,15 +214,17 @@ impl Replication {
             }
         };
         let threads = vec![spawn("disk", write)?, spawn("consensus", drive)?];
-        let replication = Replication {
+        let mut replication = Replication {
             outputs,
             callers,
+            crowd: Crowd::default(),
             calls,
             requests: Some(requests),
             threads,
             _revocations,
         };
-        listening.await.expect("the consensus thread says whether it listens")?;
+        replication.crowd =
+            listening.await.expect("the consensus thread says whether it listens")?;
         Ok(replication)
     }
 
@@ -375,10 +379,6 @@ impl Driver {
             tracing::warn!("{wait}");
         }
     }
-}
-
-fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> Result<JoinHandle<()>, Error> {
-    thread::Builder::new().name(name.into()).spawn(work).map_err(Error::System)
 }
 
 /// Waits for the first writes of a replica that cannot read its log, and opens a blank folder for them.

@@ -161,6 +161,7 @@ async fn serve_one_log(options: &Options, notice: &mut Notice) -> Result<Option<
             server.handle_link_of(hub.role(&event), event, now);
         }
         if now >= server.poll_timeout() {
+            server.handle_crowd(replication.crowd.is_large());
             server.handle_timeout(now);
         }
         // An entry is stamped with this time, and some of its commits may have come since `now`.

@@ -1,6 +1,7 @@
 //! What the server's thread and the consensus thread share: each runs an I/O-free core in turns.
 
 use std::pin::Pin;
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use allback_protocol::status::Stall;
@@ -103,8 +104,17 @@ fn read(clock: ClockId) -> Duration {
     rustix::time::clock_gettime(clock).try_into().expect("it is not negative")
 }
 
+/// Between two turns it lets every link read. By default only 61 would, so a leader with thousands of workers and
+/// long turns would need over a lease to get round, and fence those whose pings lie unread in its own sockets.
 pub fn runtime() -> Result<Runtime, Error> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(Error::System)
+    const MOST_LINKS: u32 = 16 << 10;
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.event_interval(MOST_LINKS).max_io_events_per_tick(MOST_LINKS as usize);
+    builder.enable_all().build().map_err(Error::System)
+}
+
+pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> Result<JoinHandle<()>, Error> {
+    thread::Builder::new().name(name.into()).spawn(work).map_err(Error::System)
 }
 
 /// Ends a turn. After a long one the links must get theirs, even if more work is waiting.
@@ -119,8 +129,31 @@ pub async fn end(began: Instant) {
 pub async fn nap(time: Duration) {
     // The links send what this turn has queued only while it yields.
     tokio::task::yield_now().await;
-    std::thread::park_timeout(time);
+    thread::park_timeout(time);
     // The first lets the runtime see which sockets are ready, and the second lets their links read.
     tokio::task::yield_now().await;
     tokio::task::yield_now().await;
+}
+
+#[test]
+fn every_link_is_read_between_two_turns() {
+    use std::io::Write;
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+    const LINKS: usize = 400;
+    runtime().unwrap().block_on(async {
+        let (read, mut callers) = (Arc::new(AtomicUsize::new(0)), Vec::new());
+        for _ in 0..LINKS {
+            let (caller, link) = std::os::unix::net::UnixStream::pair().unwrap();
+            link.set_nonblocking(true).unwrap();
+            let (link, read) = (tokio::net::UnixStream::from_std(link).unwrap(), read.clone());
+            tokio::spawn(async move { link.readable().await.map(|()| read.fetch_add(1, SeqCst)) });
+            callers.push(caller);
+        }
+        tokio::task::yield_now().await;
+        callers.iter_mut().for_each(|caller| caller.write_all(b"ping").unwrap());
+        nap(Duration::ZERO).await;
+        assert_eq!(read.load(SeqCst), LINKS);
+    });
 }

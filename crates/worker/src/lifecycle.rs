@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
-use allback_protocol::BankId;
 use allback_protocol::link::Time;
+use allback_protocol::message::BankInfo;
 
 /// How long slots may stand idle for the first try to relocate. Each next has twice as long, so even a
 /// worker whose tasks are long moves in the end.
@@ -37,7 +37,7 @@ pub(crate) struct Lifecycle {
     /// How long the next try to relocate may take. None if it must stay at its bank.
     patience: Option<Duration>,
     /// The bank that it was sent to, and when it gives that up.
-    destination: Option<(BankId, Time)>,
+    destination: Option<(BankInfo, Time)>,
 }
 
 impl Lifecycle {
@@ -108,15 +108,15 @@ impl Lifecycle {
     }
 
     /// Tries to move to a bank that has fewer workers, at a moment when no task is running.
-    pub fn relocate(&mut self, to: BankId, now: Time) {
+    pub fn relocate(&mut self, to: BankInfo, now: Time) {
         if let Some(patience) = self.patience.filter(|_| self.is_working()) {
             self.stage = Stage::Relocating;
             (self.patience, self.destination) = (Some(2 * patience), Some((to, now + patience)));
         }
     }
 
-    pub fn destination(&self) -> Option<BankId> {
-        self.destination.map(|(bank, _)| bank)
+    pub fn destination(&self) -> Option<BankInfo> {
+        self.destination.as_ref().map(|(bank, _)| bank.clone())
     }
 
     /// Goes back to work if the running tasks have not ended in time for a relocation, or the saves for a hurried one.
@@ -135,15 +135,17 @@ impl Lifecycle {
 #[test]
 fn only_a_relocation_is_ever_given_up() {
     let (mut life, s) = (Lifecycle::default(), Time::from_secs);
-    life.relocate(BankId(1), s(0));
+    let other =
+        || BankInfo { id: allback_protocol::BankId(1), nonce: 0, version: 0, replicas: Vec::new() };
+    life.relocate(other(), s(0));
     assert!(life.is_working(), "it must stay at its bank");
 
     life.allow_relocation();
-    life.relocate(BankId(1), s(0));
+    life.relocate(other(), s(0));
     life.handle_timeout(s(1));
     assert!(life.is_working() && life.destination().is_none());
 
-    life.relocate(BankId(1), s(1));
+    life.relocate(other(), s(1));
     life.handle_timeout(s(2));
     assert!(life.is_draining(), "the second try has longer");
     life.advance(Stage::Draining);

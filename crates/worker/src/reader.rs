@@ -67,6 +67,26 @@ impl<T> Reader<T> {
         }
     }
 
+    /// See [`Dialer::back_off`].
+    pub fn back_off(&mut self, longest: Duration, seed: u64) {
+        self.dialer.back_off(longest, seed);
+    }
+
+    /// See [`Dialer::answering`].
+    pub fn answering(&self) -> Vec<Address> {
+        self.dialer.answering()
+    }
+
+    /// See [`Dialer::is_answered`].
+    pub fn is_answered(&self) -> bool {
+        self.dialer.is_answered()
+    }
+
+    /// The leader's address, while there is a link to it.
+    pub fn leader(&self) -> Option<&Address> {
+        self.dialer.leader()
+    }
+
     /// Asks a question.
     pub fn ask(&mut self, query: Query, asker: T, now: Time) {
         self.asked += 1;

@@ -166,6 +166,14 @@ impl Session {
         self.dialer.leader().is_some()
     }
 
+    pub fn expect_leader(&mut self, address: &Address, now: Time) {
+        self.dialer.expect_leader(address, now);
+    }
+
+    pub fn is_answered(&self) -> bool {
+        self.dialer.is_answered()
+    }
+
     pub fn is_link_new(&self) -> bool {
         self.is_link_new
     }

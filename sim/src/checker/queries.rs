@@ -36,6 +36,7 @@ pub(crate) fn ask_now_and_then(server: &mut Server, rng: &mut Rng, now: Time) ->
         Query::Referral { wish: wish.or(Some(BankId::FIRST)), disk: None },
         Query::Directory,
         Query::Membership,
+        Query::Clearance,
         Query::Position,
         Query::Status,
         Query::Jobs { from: Some(account) },

@@ -62,7 +62,7 @@ use self::succession::Succession;
 pub use self::suspend::JobCopy;
 use self::turns::{Subject, Turns};
 use crate::error::check_name;
-use crate::node::{Banks, Identity, NewTable};
+use crate::node::{Banks, Identity, NewTable, Urgency};
 use crate::{
     ClientOptions, DynamicTask, Error, TableBytes, TableRef, TableWriter, Task, payload, shape,
 };
@@ -120,7 +120,9 @@ impl Client {
             let (options, security) = (options.clone(), security.clone());
             // Whoever asks for another timeout knows best how long a cluster may be away.
             let is_hasty = options.connect_timeout == ClientOptions::CONNECT_TIMEOUT;
-            async move { Banks::connect(&options, None, &[], &security, is_hasty).await }
+            async move {
+                Banks::connect(&options, None, &[], &security, Urgency::Client, is_hasty).await
+            }
         })?;
         background.runtime.spawn(banks.clone().keep_track());
         let (succession, has_left) = Default::default();

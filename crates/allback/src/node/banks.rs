@@ -1,11 +1,10 @@
 //! A node's lines to the banks. It finds its way by the first, and by the others while that is down.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use allback_net::Security;
-use allback_protocol::credential::Credential;
 use allback_protocol::link::Address;
 use allback_protocol::message::{Answer, BankInfo, Query};
 use allback_protocol::wait::Wait;
@@ -14,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::runtime;
 use tokio::task::JoinSet;
 
-use super::queries::{HEAD_START, Queries};
+use super::queries::{HEAD_START, Queries, Urgency};
 use crate::{ClientOptions, Error};
 
 /// How often a client that has lost a bank asks the others where it is.
@@ -45,10 +44,11 @@ impl Banks {
         cluster: Option<ClusterId>,
         guides: &[BankInfo],
         security: &Security,
+        urgency: Urgency,
         is_hasty: bool,
     ) -> Result<Banks, Error> {
         let (first, cluster) =
-            Queries::connect(options, cluster, guides, security, is_hasty).await?;
+            Queries::connect(options, cluster, guides, security, urgency, is_hasty).await?;
         let guides = [guides, &first.guides()].concat();
         Ok(Banks::new(first, cluster, guides, security))
     }
@@ -75,7 +75,7 @@ impl Banks {
         let Other { replicas, line } = others.get_mut(&bank)?;
         let start = || {
             let _runtime = self.runtime.enter();
-            Queries::start(bank, replicas, Some(self.cluster), &self.security)
+            Queries::start(bank, replicas, Some(self.cluster), &self.security, self.first.urgency)
         };
         Some(line.get_or_insert_with(start).clone())
     }
@@ -135,43 +135,6 @@ impl Banks {
             biased;
             answer = self.first.try_ask(query.clone()) => Ok((BankId::FIRST, answer?)),
             Some(answer) = of_another => Ok(answer),
-        }
-    }
-
-    /// Every credential whose revocation has been confirmed to an operator.
-    ///
-    /// That takes the first bank and any one other. So without the first, all the others must answer: a single
-    /// one may have been cut off since before the revocation.
-    pub async fn revoked(&self) -> Result<BTreeSet<Credential>, Error> {
-        let of = async |line: &Queries| match line.try_ask(Query::Membership).await? {
-            Answer::Membership(membership) => Ok(membership),
-            _ => Err(Error::Protocol),
-        };
-        let of_all_others = async {
-            self.give_head_start().await;
-            let (mut revoked, mut settled) = (BTreeSet::new(), BTreeSet::from([BankId::FIRST]));
-            // Some of the banks that it knows may have been removed, so it begins with one that answers.
-            let mut next = Some(self.ask_any(Query::Position).await?.0);
-            while let Some(id) = next {
-                if let Some(line) = self.line(id) {
-                    let membership = of(&line).await?;
-                    revoked.extend(membership.revoked);
-                    settled.extend(
-                        membership.removals.iter().filter(|it| it.1.is_out()).map(|it| *it.0),
-                    );
-                    if let Answer::Banks(banks) = line.ask(Query::Directory).await {
-                        self.learn(banks);
-                    }
-                }
-                settled.insert(id);
-                next = self.others.lock().keys().copied().find(|id| !settled.contains(id));
-            }
-            Ok(revoked)
-        };
-        tokio::select! {
-            biased;
-            membership = of(&self.first) => Ok(membership?.revoked),
-            revoked = of_all_others => revoked,
         }
     }
 

@@ -6,8 +6,10 @@ use std::time::{Duration, Instant};
 use allback_protocol::BankId;
 use allback_protocol::message::{Answer, Query};
 use allback_protocol::tables::Usage;
+use tokio::task::JoinSet;
 
-use super::{Banks, Identity, Node, Post, Queries};
+use super::starvation::Starvation;
+use super::{Banks, Identity, Node, Post, Queries, Urgency, patience_with_own_bank};
 
 /// The least time between two [beats](Identity::beat).
 const BEAT: Duration = Duration::from_millis(200);
@@ -22,22 +24,29 @@ const FIRST_LOOK: Duration = Duration::from_millis(400);
 
 pub(super) struct Housekeeping {
     usage: Option<Usage>,
+    starvation: Starvation,
     beat_at: Instant,
     looked_at: Instant,
     /// When to ask the others, unless its own is heard from before.
     ask_at: Instant,
     /// Stays open for as long as its own bank is silent, and so follows the first bank if that moves.
     banks: Option<Banks>,
+    asking: JoinSet<()>,
+    /// Until when it asks no others, if replicas of its own bank have answered since it last had a lease.
+    waits_until: Option<Instant>,
 }
 
 impl Housekeeping {
     pub fn new() -> Self {
         Housekeeping {
             usage: None,
+            starvation: Starvation::default(),
             beat_at: Instant::now(),
             looked_at: Instant::now(),
             ask_at: Instant::now() + LOST_INTERVAL,
             banks: None,
+            asking: JoinSet::new(),
+            waits_until: None,
         }
     }
 
@@ -52,7 +61,11 @@ impl Housekeeping {
         }
         self.looked_at += since;
         let (usage, neighbours) = (node.store.usage(), node.store.neighbours());
-        let has_lease = identity.with(|state, now| {
+        let is_starved = self.starvation.look();
+        let (has_lease, is_answered) = identity.with(|state, now| {
+            if is_starved {
+                state.worker.bank_link().tell_starved(now);
+            }
             // Even without a change, for the sake of a new leader, which takes a disk for sound until it hears.
             let is_stale = usage.is_disk_failing
                 || usage.is_disk_given_up
@@ -62,25 +75,43 @@ impl Housekeeping {
                 state.worker.bank_link().send_usage(usage, now);
             }
             state.worker.readers().set_neighbours(neighbours);
-            state.worker.has_lease(now)
+            (state.worker.has_lease(now), state.worker.bank_link().is_answered())
         });
         self.banks.iter().for_each(|banks| post.move_first_bank(banks.first.replicas()));
         if has_lease {
-            (self.ask_at, self.banks) = (self.looked_at + FIRST_LOOK, None);
-        } else if self.looked_at >= self.ask_at {
+            (self.ask_at, self.waits_until) = (self.looked_at + FIRST_LOOK, None);
+            return self.stop_asking();
+        }
+        let end = || self.looked_at + patience_with_own_bank();
+        let waits = is_answered && self.looked_at < *self.waits_until.get_or_insert_with(end);
+        if waits {
+            self.stop_asking();
+        }
+        if self.looked_at >= self.ask_at {
             self.ask_at = self.looked_at + LOST_INTERVAL;
             tracing::warn!("cannot reach the leader of bank {}; still trying", post.bank);
+            if waits {
+                return;
+            }
             let banks = self.banks.get_or_insert_with(|| {
                 let (cluster, security) = (post.cluster, &node.security);
-                let first =
-                    Queries::start(BankId::FIRST, &post.first_bank, Some(cluster), security);
-                Banks::new(first, cluster, node.guides.banks().into(), security)
+                let first = Queries::start(
+                    BankId::FIRST,
+                    &post.first_bank,
+                    Some(cluster),
+                    security,
+                    Urgency::Aside,
+                );
+                Banks::new(first, cluster, node.guides.get().clone(), security)
             });
-            tokio::spawn(tokio::time::timeout(
-                LOST_INTERVAL,
-                find_bank(banks.clone(), post.bank, identity.clone()),
-            ));
+            self.asking =
+                JoinSet::from_iter([find_bank(banks.clone(), post.bank, identity.clone())]);
         }
+    }
+
+    fn stop_asking(&mut self) {
+        self.banks = None;
+        self.asking.abort_all();
     }
 }
 

@@ -18,7 +18,7 @@ use crate::{ClientOptions, Error};
 
 /// However patient a node is told to be at its start, it says this often that it waits.
 const WARN_EVERY: Duration = Duration::from_secs(10);
-/// How often a node that has no answer yet looks for the reason.
+/// How soon a node that has no answer yet looks for the reason. Unless it is hasty, it then waits twice as long each time.
 const PROBE_EVERY: Duration = Duration::from_millis(900);
 /// A replica that was just started may refuse connections for this long.
 const REFUSALS: Duration = Duration::from_millis(2500);
@@ -28,11 +28,39 @@ pub(super) const HEAD_START: Duration = Duration::from_millis(500);
 /// So many orders or frames are taken in one turn. Each turn looks at all the questions that are open.
 const TURN: usize = 256;
 
+/// How much a line is needed, and so for how long it may [back off](allback_protocol::dialer::Dialer::back_off).
+#[derive(Clone, Copy)]
+pub(crate) enum Urgency {
+    /// A client's. Those are few, and somebody waits.
+    Client,
+    /// A worker's only way into the cluster.
+    Worker,
+    /// A worker's second line, in case its own bank does not come back. Whole fleets have theirs to the same few banks.
+    Aside,
+}
+
+impl Urgency {
+    fn longest_backoff(self) -> Duration {
+        Duration::from_millis(match self {
+            Urgency::Client => 200,
+            Urgency::Worker => 1000,
+            Urgency::Aside => 3000,
+        })
+    }
+}
+
+/// For how long a worker asks no other bank while replicas of its own are there. That bank is probably about
+/// to serve, and otherwise all the workers of all the banks that start would call on the first.
+pub(crate) fn patience_with_own_bank() -> Duration {
+    Duration::from_millis(fastrand::u64(4000..8000))
+}
+
 /// A line to one bank. It closes when the last clone is dropped.
 #[derive(Clone)]
 pub(crate) struct Queries {
     orders: mpsc::UnboundedSender<Instruction>,
     news: watch::Receiver<BankNews>,
+    pub urgency: Urgency,
 }
 
 /// What the line knows of its bank, beside the answers.
@@ -41,6 +69,11 @@ struct BankNews {
     wait: Option<Wait>,
     estrangement: Option<String>,
     replicas: Vec<Address>,
+    /// Those of them that answer.
+    answering: Vec<Address>,
+    /// Whether one of those is of this bank.
+    is_answered: bool,
+    leader: Option<Address>,
     guides: Vec<BankInfo>,
     /// Its cluster, while its leader answers.
     cluster: Option<ClusterId>,
@@ -60,17 +93,20 @@ impl Queries {
         replicas: &[Address],
         cluster: Option<ClusterId>,
         security: &Security,
+        urgency: Urgency,
     ) -> Queries {
+        let mut reader = Reader::new(bank, replicas, cluster);
+        reader.back_off(urgency.longest_backoff(), getrandom::u64().unwrap_or_default());
         let (orders, inbox) = mpsc::unbounded_channel();
         let (report, news) = watch::channel(BankNews::default());
         tokio::spawn(serve(
-            Reader::new(bank, replicas, cluster),
+            reader,
             security.clone(),
             inbox,
             report,
             Seeds::new(replicas, security),
         ));
-        Queries { orders, news }
+        Queries { orders, news, urgency }
     }
 
     /// Starts a line to the first bank, and waits until that bank answers or another does: one of `guides`, or
@@ -83,9 +119,10 @@ impl Queries {
         cluster: Option<ClusterId>,
         guides: &[BankInfo],
         security: &Security,
+        urgency: Urgency,
         is_hasty: bool,
     ) -> Result<(Queries, ClusterId), Error> {
-        let queries = Queries::start(BankId::FIRST, &options.join, cluster, security);
+        let queries = Queries::start(BankId::FIRST, &options.join, cluster, security, urgency);
         let (asker, greeting) = oneshot::channel();
         let _ = queries.orders.send(Instruction::Greet(asker));
         let (began, causes) = (Instant::now(), Mutex::new(Vec::new()));
@@ -101,11 +138,15 @@ impl Queries {
             Error::Unreachable { addresses, timeout, wait: wait.map(Box::new), causes }
         };
         let investigate = async {
-            let mut warn_at = REFUSALS;
+            let (mut warn_at, mut pause) = (REFUSALS, PROBE_EVERY);
             loop {
-                tokio::time::sleep(PROBE_EVERY).await;
+                tokio::time::sleep(pause).await;
+                pause = if is_hasty { pause } else { WARN_EVERY.min(2 * pause) };
                 let addresses = allback_net::look_up(&options.join, security).await;
-                let errors = probe(&addresses, security).await;
+                // Each probe is a handshake, and those that answer are the ones that have too many.
+                let mut silent = addresses.clone();
+                silent.retain(|it| !queries.news.borrow().answering.contains(it));
+                let errors = probe(&silent, security).await;
                 *causes.lock() = errors.iter().map(NetError::to_string).collect();
                 let waited = began.elapsed();
                 let is_hopeless = |error: &NetError| match error {
@@ -147,7 +188,7 @@ impl Queries {
         tokio::time::sleep(HEAD_START).await;
         loop {
             for guide in known.iter().cloned().chain(self.guides()) {
-                let start = || Queries::start(guide.id, &[], cluster, security);
+                let start = || Queries::start(guide.id, &[], cluster, security, self.urgency);
                 lines.lock().entry(guide.id).or_insert_with(start).learn_replicas(guide.replicas);
             }
             tokio::time::sleep(HEAD_START / 10).await;
@@ -168,9 +209,19 @@ impl Queries {
         self.news.borrow().cluster.is_some()
     }
 
-    /// Returns once it has no such link.
+    /// Which replica leads, while there is a link to it.
+    pub fn leader(&self) -> Option<Address> {
+        self.news.borrow().leader.clone()
+    }
+
+    /// Returns once the leader has not answered lately.
     pub async fn loses_leader(&self) {
         let _ = self.news.clone().wait_for(|news| news.cluster.is_none()).await;
+    }
+
+    /// Returns once any replica of the bank is there, or once none is.
+    pub async fn until_answered(&self, is_answered: bool) {
+        let _ = self.news.clone().wait_for(|news| news.is_answered == is_answered).await;
     }
 
     /// Waits for the answer for as long as it takes. Dropping the future withdraws the question.
@@ -239,6 +290,7 @@ async fn serve(
     mut seeds: Seeds,
 ) {
     let mut hub = Hub::new(Service::Bank, security.clone());
+    hub.report_every_step();
     let mut has_others = reader.replicas().len() > 1;
     let (born, mut greeter) = (Instant::now(), None::<oneshot::Sender<_>>);
     let (mut revoked, mut hearsay, mut stranger, mut has_heard) = (None, None, None, false);
@@ -250,7 +302,16 @@ async fn serve(
         let (wait, replicas, guides) =
             (reader.wait(now), reader.replicas(), reader.guides().into());
         let cluster = reader.cluster().filter(|_| reader.hears_leader(now));
-        let news = BankNews { wait, estrangement, replicas, guides, cluster };
+        let news = BankNews {
+            wait,
+            estrangement,
+            replicas,
+            answering: reader.answering(),
+            is_answered: reader.is_answered(),
+            leader: reader.leader().cloned(),
+            guides,
+            cluster,
+        };
         if report.borrow().wait != news.wait {
             let is_telling = |wait: &&Wait| !matches!(wait.need, Need::AnyReplica(_));
             news.wait.iter().filter(is_telling).for_each(|wait| tracing::warn!("{wait}"));

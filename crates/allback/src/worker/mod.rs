@@ -25,6 +25,7 @@ mod notice;
 mod on_failure;
 mod pause;
 mod pool;
+mod posting;
 mod putting;
 mod repeats;
 mod reporter;
@@ -46,9 +47,8 @@ use std::process::{Command, ExitCode};
 use std::sync::Arc;
 use std::time::Duration;
 
-use allback_net::{NetError, Security};
-use allback_protocol::message::{Answer, BankInfo, Query};
-use allback_protocol::{BankId, ClusterId, credential};
+use allback_protocol::message::BankInfo;
+use allback_protocol::{BankId, credential};
 use allback_store::Role;
 use clap::Parser;
 
@@ -66,7 +66,7 @@ pub(crate) use self::pool::large_stack;
 pub use self::putting::PendingTable;
 use self::reporter::Reporter;
 use self::restart::Lookout;
-use crate::node::{Banks, Identity, Node, Post, Queries};
+use crate::node::{Identity, Node, Post};
 use crate::{ClientOptions, Error, Task, TaskError, WorkerFlags, WorkerOptions};
 
 /// A worker that has left its bank only to even them out goes back if the other has not answered in this time.
@@ -74,10 +74,6 @@ const RELOCATION: Duration = Duration::from_secs(2);
 /// It then stays for this long, and for twice as long each time, since its disk is out of use at each try.
 const FIRST_STAY: Duration = Duration::from_secs(10);
 const LONGEST_STAY: Duration = Duration::from_secs(600);
-/// One that may join any bank takes its guide, if the one that it is referred to is silent for this long.
-const REFERRAL: Duration = Duration::from_secs(10);
-/// One that is refused on its way to another bank waits this long.
-const ASK_AGAIN: Duration = Duration::from_millis(200);
 
 /// Runs tasks for a cluster. It is given only those whose type it knows, in the same shape and
 /// [version](Task::VERSION). The rest wait for a worker that matches.
@@ -224,13 +220,14 @@ impl Worker {
         node.host = options.host_label.clone().unwrap_or(node.host);
         let notice = Notice::listen(signals, &node, &options);
         let own_bank = options.bank.map(BankId);
-        let mut post = match restart::former_post() {
-            Some(post) => post,
+        let (mut post, leader) = match restart::former_post() {
+            Some(post) => (post, None),
             None => tokio::select! {
-                post = find_post(&node, &options.cluster, None, own_bank, &security) => post?,
+                post = posting::find_first(&node, &options.cluster, own_bank, &security) => post?,
                 outcome = notice.runs_out() => return outcome,
             },
         };
+        node.expected_leader = leader;
         let cores = options
             .cores
             .unwrap_or(std::thread::available_parallelism().map_or(1, |n| n.get() as u32));
@@ -295,21 +292,22 @@ impl Worker {
                 (state.worker.departure().is_moving(), state.worker.departure().destination())
             });
             if is_moving || to.is_some() {
-                match to {
-                    Some(to) => tracing::info!("moving to bank {to}, which has fewer workers"),
-                    None => {
-                        tracing::info!("joining anew: its bank is removed")
-                    }
-                }
-                let known =
-                    ClientOptions { join: post.first_bank.clone(), ..options.cluster.clone() };
-                let (cluster, wish) = (post.cluster, if is_moving { own_bank } else { to });
                 let search = async {
-                    let new = find_next_post(&node, &known, cluster, wish, &security).await?;
-                    if !is_moving {
-                        reach(&new, &security).await;
+                    match to.filter(|_| !is_moving) {
+                        Some(BankInfo { id, replicas, .. }) => {
+                            tracing::info!("moving to bank {id}, which has fewer workers");
+                            let new = Post { bank: id, replicas, ..post.clone() };
+                            posting::reach(&new, &security).await;
+                            Ok(new)
+                        }
+                        None => {
+                            tracing::info!("joining anew: its bank is removed");
+                            let join = post.first_bank.clone();
+                            let known = ClientOptions { join, ..options.cluster.clone() };
+                            posting::find_next(&node, &known, post.cluster, own_bank, &security)
+                                .await
+                        }
                     }
-                    Ok::<_, Error>(new)
                 };
                 tokio::select! {
                     new = search => (post, stay) = (Post { join: post.join, ..new? }, Duration::ZERO),
@@ -334,89 +332,11 @@ impl Worker {
     }
 }
 
-/// Asks who is revoked, and which bank to join.
-async fn find_post(
-    node: &Node,
-    options: &ClientOptions,
-    cluster: Option<ClusterId>,
-    wish: Option<BankId>,
-    security: &Security,
-) -> Result<Post, Error> {
-    let cluster = cluster.or(node.store.cluster());
-    let banks = Banks::connect(options, cluster, node.guides.banks(), security, false).await?;
-    if security.has_credentials() {
-        security.revoke(banks.revoked().await?);
-    }
-    let post_at = async |wish| {
-        let (guide, BankInfo { id, replicas, .. }) = refer(node, &banks, wish).await?;
-        let first_bank = options.join_with(banks.first.replicas());
-        let (cluster, join) = (banks.cluster, options.join.clone());
-        Ok::<_, Error>((guide, Post { cluster, bank: id, replicas, first_bank, join }))
-    };
-    let (guide, post) = post_at(wish).await?;
-    // A bank that no worker can reach always has the fewest, so all would be referred to it.
-    // A wish for a bank that is removed counts as none.
-    if wish != Some(post.bank)
-        && post.bank != guide
-        && tokio::time::timeout(REFERRAL, reach(&post, security)).await.is_err()
-    {
-        tracing::warn!("bank {} does not answer; joining bank {guide}", post.bank);
-        return Ok(post_at(Some(guide)).await?.1);
-    }
-    Ok(post)
-}
-
-/// The bank that has answered, and the one that it names.
-async fn refer(
-    node: &Node,
-    banks: &Banks,
-    wish: Option<BankId>,
-) -> Result<(BankId, BankInfo), Error> {
-    let disk = node.store.disk().map(|disk| disk.id);
-    let mut referral = std::pin::pin!(banks.ask_any(Query::Referral { wish, disk }));
-    let (guide, answer) = loop {
-        match (tokio::time::timeout(Duration::from_secs(5), &mut referral).await, wish) {
-            (Ok(answer), _) => break answer?,
-            (_, Some(wish)) => tracing::warn!("waiting for bank {wish} to be part of the cluster"),
-            (_, None) => tracing::warn!("waiting for any bank to answer"),
-        }
-    };
-    let Answer::Banks(mut banks) = answer else { return Err(Error::Protocol) };
-    Ok((guide, banks.pop().ok_or(Error::Protocol)?))
-}
-
-/// Returns once the leader of that bank has answered this machine.
-async fn reach(post: &Post, security: &Security) {
-    let queries = Queries::start(post.bank, &post.replicas, Some(post.cluster), security);
-    queries.ask(Query::Position).await;
-}
-
 /// Lets the worker's bank send it to another, once it has been there for its `stay`.
 async fn allow_relocation(identity: &Arc<Identity>, stay: Duration) -> Infallible {
     tokio::time::sleep(stay).await;
     identity.with(|state, _| state.worker.departure().allow_relocation());
     std::future::pending().await
-}
-
-/// Like `find_post`, for a worker that has been at work. An old address of the first bank may be another's by
-/// now, and the only one that answers during an outage. So a refusal is no reason to give up.
-async fn find_next_post(
-    node: &Node,
-    options: &ClientOptions,
-    cluster: ClusterId,
-    wish: Option<BankId>,
-    security: &Security,
-) -> Result<Post, Error> {
-    loop {
-        match find_post(node, options, Some(cluster), wish, security).await {
-            Err(error @ Error::Net(NetError::Revoked)) => return Err(error),
-            Err(error @ (Error::TurnedAway(_) | Error::Net(_))) => {
-                tracing::warn!("{error}; still trying")
-            }
-            result => return result,
-        }
-        tokio::time::sleep(ASK_AGAIN).await;
-    }
 }
 
 /// If the worker is told to leave its bank, gives the running tasks as long to finish as a signal would.

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use allback_protocol::credential::{self, Credential};
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
-use allback_protocol::membership::HOME_LEASE;
+use allback_protocol::membership::{HOME_LEASE, Membership};
 use allback_protocol::message::{Answer, BankInfo, Caller, FromBank, Hello, Query, ToBank};
 use allback_protocol::names::Matter;
 use allback_protocol::{BankId, ClusterId, codec};
@@ -13,6 +14,7 @@ use crate::command::Command;
 
 const OWN: BankId = BankId(1);
 const CLUSTER: ClusterId = ClusterId(1);
+const STOLEN: Credential = Credential { role: credential::Role::Worker, fingerprint: 7 };
 const WELCOME: FromBank = FromBank::Welcome { cluster: CLUSTER, position: 0, worker: None };
 
 struct Story {
@@ -227,4 +229,86 @@ fn a_bank_that_was_down_gets_only_what_is_left_of_anothers_lease() {
     };
     let ticks = (0..10_000).map(is_home_beside_it).take_while(|&is_home| is_home).count();
     assert_eq!((TICK * (ticks as u32 + 1)).as_secs(), 30);
+}
+
+impl Story {
+    /// Has a reader ask, and the banks in `echoing` answer this one. Gives the reader's answer after so many ticks.
+    fn ask(&mut self, query: Query, echoing: &[u16], ticks: u32) -> Option<Answer> {
+        let reader = LinkId::Accepted(self.now.as_millis() as u64);
+        let hello =
+            Hello { cluster: Some(CLUSTER), bank: OWN, position: 0, caller: Caller::Reader };
+        self.hear(reader, &ToBank::Hello(hello));
+        self.tick();
+        self.hear(reader, &ToBank::Query { id: 1, query });
+        let links = Vec::from_iter(echoing.iter().map(|&bank| self.link_to(bank)));
+        for _ in 0..ticks {
+            self.hear(reader, &ToBank::Ping);
+            self.tick();
+            if self.server.poll_confirm() {
+                self.server.handle_confirmed(self.now);
+            }
+            while let Some(command) = self.server.poll_link() {
+                let LinkCommand::Send(link, frame) = command else { continue };
+                if link == reader {
+                    if let Ok(FromBank::Answer { answer, .. }) = codec::decode(&frame) {
+                        return Some(answer);
+                    }
+                } else if links.contains(&link) {
+                    self.answer_as_peer(link, codec::decode(&frame).unwrap());
+                }
+            }
+        }
+        None
+    }
+
+    fn answer_as_peer(&mut self, link: LinkId, question: ToBank) {
+        let membership = Membership { version: 1, revoked: [STOLEN].into(), ..Default::default() };
+        let word = match question {
+            ToBank::Echo(round) => FromBank::Echo(round),
+            ToBank::Query { id, .. } => {
+                FromBank::Answer { id, answer: Answer::Membership(membership) }
+            }
+            _ => FromBank::Pong,
+        };
+        self.hear(link, &word);
+    }
+
+    /// It is in touch with every bank.
+    fn trading_among(banks: u16) -> Story {
+        let mut story = Story::among(banks);
+        story.tick();
+        for bank in (0..banks).filter(|&it| it != OWN.0) {
+            story.is_assured_by(bank);
+            let link = story.link_to(bank);
+            story.hear(link, &FromBank::Trading);
+            let peer = story.server.leader.as_mut().unwrap().peers.get_mut(&BankId(bank));
+            peer.unwrap().knows = Some(Vec::new());
+        }
+        story.tick();
+        story
+    }
+}
+
+/// The bank's clocks show nothing of the time in which it was frozen and written off. The others are just silent.
+#[test]
+fn a_bank_is_a_home_only_on_a_word_that_is_newer_than_the_query() {
+    let ask = |banks, echoing: &[u16], ticks| {
+        Story::trading_among(banks).ask(Query::Home(Matter::Jobs(OWN)), echoing, ticks)
+    };
+    assert!(matches!(ask(3, &[0], 3), Some(Answer::Position(_))));
+    assert!(matches!(ask(3, &[2], 50), Some(Answer::Position(_))), "the first may be down");
+    assert!(matches!(ask(3, &[], 100), Some(Answer::Refused(_))));
+    assert!(ask(3, &[2], 20).is_none(), "that one may have been frozen with it");
+    assert!(ask(2, &[], 20).is_none(), "the first has yet to be dialed anew");
+}
+
+#[test]
+fn a_bank_finds_out_for_a_worker_who_is_revoked_from_the_first_or_all_the_others() {
+    for (echoing, is_enough) in [(&[0][..], true), (&[2, 3], true), (&[2], false)] {
+        let answer = Story::trading_among(4).ask(Query::Clearance, echoing, 60);
+        let knows = matches!(&answer, Some(Answer::Clearance { revoked, stays: true }) if *revoked == [STOLEN]);
+        assert!(if is_enough { knows } else { answer.is_none() }, "{answer:?}");
+    }
+    let alone = Story::trading_among(2).ask(Query::Clearance, &[], 60);
+    assert!(matches!(alone, Some(Answer::Clearance { stays: false, .. })));
 }

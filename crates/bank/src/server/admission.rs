@@ -52,8 +52,12 @@ impl Leader {
             return;
         }
         match &hello.caller {
+            Caller::Joining(profile) if !self.intake.has_room_for(profile) => return,
             Caller::Joining(profile) => match self.rule_on(state, link, profile, now) {
-                Ruling::Admit => self.proposals.push(&Command::Join(profile.clone())),
+                Ruling::Admit => {
+                    self.intake.count(profile);
+                    self.proposals.push(&Command::Join(profile.clone()))
+                }
                 Ruling::Hold => return,
                 Ruling::TurnAway(need) => {
                     let reason = Wait::of_bank(bank.id, need).to_string();

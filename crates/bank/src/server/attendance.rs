@@ -50,6 +50,8 @@ impl DerefMut for Workers {
 #[derive(Default)]
 pub(super) struct Attendance {
     pub silent_for: Duration,
+    /// For how much of that it may have been waiting for its handshake.
+    pub excused_for: Duration,
     pub line: Option<WorkerLink>,
     pub usage: Usage,
     /// Whether it has answered an operator's notice.

@@ -34,16 +34,11 @@ impl Leader {
 
     /// Refuses a query about a job or pin that this bank cannot answer for, or not yet.
     pub fn check_home(&self, bank: &Bank, query: &Query, now: Time) -> Result<(), Refusal> {
-        let lists = matches!(query, Query::Jobs { .. }).then_some(Matter::Jobs(bank.id));
-        let Some(matter) = query.matter().or(lists) else { return Ok(()) };
+        let Some(matter) = matter_of(bank, query) else { return Ok(()) };
         homes::check(bank, matter)?;
-        // To say that a job still runs settles nothing, and `explain` needs it to name the missing witness.
-        let finds_a_running_job = || match query {
-            Query::JobNamed(name) => bank.jobs.named(name).is_some_and(|it| bank.jobs.is_open(it)),
-            &Query::Job { job, wait: false } => bank.jobs.is_open(job),
-            _ => false,
-        };
-        if (self.doubts() || self.may_be_written_off(bank, now)) && !finds_a_running_job() {
+        if (self.doubts() || self.may_be_written_off(bank, now))
+            && !finds_a_running_job(bank, query)
+        {
             // The caller asks again, as it does while a shelf is on its way. So no request is kept here.
             return Err(Refusal::Elsewhere(bank.id));
         }
@@ -58,5 +53,19 @@ impl Leader {
             self.peers.values().for_each(|peer| peer.invite_batches(&mut state.links));
             self.update_peers(state, now);
         }
+    }
+}
+
+/// What `bank` must be home to in order to answer, if anything.
+pub(super) fn matter_of(bank: &Bank, query: &Query) -> Option<Matter> {
+    query.matter().or(matches!(query, Query::Jobs { .. }).then_some(Matter::Jobs(bank.id)))
+}
+
+/// To say that a job still runs settles nothing, and `explain` needs it to name the missing witness.
+fn finds_a_running_job(bank: &Bank, query: &Query) -> bool {
+    match query {
+        Query::JobNamed(name) => bank.jobs.named(name).is_some_and(|it| bank.jobs.is_open(it)),
+        &Query::Job { job, wait: false } => bank.jobs.is_open(job),
+        _ => false,
     }
 }

@@ -10,6 +10,10 @@ use allback_protocol::link::{LinkCommand, LinkId, Time};
 use allback_protocol::message::{FromBank, Hello};
 use allback_protocol::{BankId, WorkerId, codec};
 
+/// What is added to the lease of a worker that is short of cores, and for how long after it has last said so.
+const STARVED_GRACE: Duration = Duration::from_millis(7500);
+const STARVED_FOR: Duration = Duration::from_secs(20);
+
 #[derive(Default)]
 pub(super) struct Links {
     open: BTreeMap<LinkId, Link>,
@@ -29,6 +33,7 @@ struct Link {
     silent_for: Duration,
     /// When it was last given a sign of life.
     assured_at: Time,
+    starved_until: Time,
 }
 
 /// How far a caller has come.
@@ -44,11 +49,17 @@ pub(super) enum Standing {
 }
 
 impl Link {
+    fn grace(&self, now: Time) -> Duration {
+        if now < self.starved_until { STARVED_GRACE } else { Duration::ZERO }
+    }
+
     fn is_given_up(&self, lease: Duration, now: Time) -> bool {
         match self.standing {
             // A worker that is short of cores would need what is left of its lease just to dial again.
             // But TCP backs off by the clock. After a longer silence, a frame may come seconds after a cut has healed.
-            Standing::Worker(_) => self.silent_for > GIVE_UP && now > self.heard_at + lease,
+            Standing::Worker(_) => {
+                self.silent_for > GIVE_UP && now > self.heard_at + lease + self.grace(now)
+            }
             Standing::Bank(_) => self.silent_for > LONGEST_SILENCE,
             // By then a caller that is alive has dialed anew. What still comes on the old link was held up in
             // the network, and may be from a worker that has died since: it must renew no lease.
@@ -64,7 +75,15 @@ impl Links {
         let (standing, silent_for) = (Standing::Waiting, Duration::ZERO);
         self.open.insert(
             link,
-            Link { hello, role, standing, heard_at: now, silent_for, assured_at: now },
+            Link {
+                hello,
+                role,
+                standing,
+                heard_at: now,
+                silent_for,
+                assured_at: now,
+                starved_until: Time::ZERO,
+            },
         );
     }
 
@@ -80,6 +99,15 @@ impl Links {
     pub fn owes_sign_of_life(&mut self, link: LinkId, was_asked: bool, now: Time) -> bool {
         let is_due = |link: &&mut Link| was_asked || now >= link.assured_at + GIVE_UP / 3;
         self.open.get_mut(&link).filter(is_due).map(|link| link.assured_at = now).is_some()
+    }
+
+    pub fn note_starved(&mut self, link: LinkId, now: Time) {
+        self.open.entry(link).and_modify(|link| link.starved_until = now + STARVED_FOR);
+    }
+
+    /// What is added to the lease of the worker on this link. One that has hung up gets nothing.
+    pub fn grace(&self, link: LinkId, now: Time) -> Duration {
+        self.open.get(&link).map_or(Duration::ZERO, |link| link.grace(now))
     }
 
     pub fn hello(&self, link: LinkId) -> Option<&Hello> {

@@ -14,16 +14,22 @@ mod briefings;
 #[cfg(test)]
 mod caller_stories;
 mod cancellations;
+mod canvass;
+mod clearances;
 mod counting;
+#[cfg(test)]
+mod crowd_stories;
 mod deals;
 mod deserted;
 mod doubt;
 mod drains;
 mod duplicate_banks;
 mod duplicate_disks;
+mod echoes;
 mod feed;
 mod frontier;
 mod homes;
+mod intake;
 mod leader;
 mod links;
 mod lookups;
@@ -39,6 +45,7 @@ mod planner;
 mod proposals;
 mod queries;
 mod readers;
+mod referrals;
 mod relocation;
 mod removals;
 mod reserve;
@@ -193,6 +200,8 @@ struct ServerState {
     served_at: Option<Time>,
     /// Until then it may be reading what was sent while it was paused, in any order of its links.
     catches_up_until: Time,
+    /// Whether callers are kept waiting for their handshakes.
+    is_crowded: bool,
     /// How far the wall clock has been set ahead since the start.
     clock_ahead_ms: i64,
     config: ServerConfig,
@@ -219,6 +228,7 @@ impl Server {
         let state = ServerState {
             served_at: None,
             catches_up_until: Time::ZERO,
+            is_crowded: false,
             clock_ahead_ms: 0,
             config,
             bank,
@@ -583,6 +593,11 @@ impl Server {
                 leader.proposals.push(&Command::ClockSet { ahead_ms });
             }
         }
+    }
+
+    /// Takes whether callers are kept waiting for their handshakes.
+    pub fn handle_crowd(&mut self, is_crowded: bool) {
+        self.state.is_crowded = is_crowded;
     }
 
     /// Takes how long its thread has just been busy without a break.

@@ -3,7 +3,7 @@
 use allback_protocol::BankId;
 use allback_protocol::limits::MAX_BATCH_BYTES;
 use allback_protocol::link::{LinkCommand, LinkEvent, LinkId, Time};
-use allback_protocol::message::{Caller, FromBank, Hello, Lane, Prefix, ToBank};
+use allback_protocol::message::{Answer, Caller, FromBank, Hello, Lane, Prefix, Query, ToBank};
 use allback_protocol::wait::Need;
 
 use super::leader::{Leader, unknown_batches};
@@ -77,6 +77,10 @@ impl Leader {
                     self.proposals.push(&Command::Batch { from, lane, prefix, items });
                 }
             }
+            ToBank::Query { id, query: query @ Query::Membership } => {
+                self.readers.unconfirmed.push((link, id, query))
+            }
+            ToBank::Echo(round) => _ = state.links.send(link, &FromBank::Echo(round)),
             ToBank::Load(load) => self.handle_load(state, from, load, now),
             ToBank::Summaries(mut summaries) => self.grant_wishes(state, &mut summaries),
             ToBank::Waiting(tasks) => self.pairer().handle_waiting(state, from, &tasks, now),
@@ -144,6 +148,14 @@ impl Leader {
                     }
                 }
                 self.confirm_names(state, now);
+            }
+            FromBank::Answer { id: round, answer: Answer::Membership(membership) } => {
+                self.clearances.handle_answer((bank, &self.peers), id, round, membership);
+                self.clearances.tend(state, &mut self.peers, now);
+            }
+            FromBank::Echo(round) => {
+                self.echoes.handle_echo(id, round);
+                self.tend_echoes(state, now);
             }
             FromBank::Trading => peer.is_trading = true,
             FromBank::StillMember(lease) => self.absence.handle_assurance(lease, now),

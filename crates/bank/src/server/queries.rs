@@ -1,7 +1,6 @@
 //! Answers readers from the state. Some queries wait until there is something to say.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
 
 use allback_protocol::commit::{Refusal, Request};
 use allback_protocol::goal::Lemma;
@@ -17,7 +16,7 @@ use allback_protocol::{BankId, codec};
 use super::leader::Leader;
 use super::proposals::Waiter;
 use super::readers::Inquiry;
-use super::{ServerState, waits};
+use super::{ServerState, clearances, doubt, waits};
 use crate::bank::explain::QUICK_ITEMS;
 use crate::bank::rewind::{confirmation, ids};
 
@@ -30,11 +29,31 @@ const ROLE_TICK_BYTES: usize = 4 * TICK_BYTES;
 const LEAST_ANSWER_BYTES: usize = 4 << 10;
 /// More queries than this cannot be from well-behaved readers.
 const MAX_WAITING: usize = 100_000;
-/// A referred worker that is not on its bank's disk list by now is not coming, or has no disk.
-const REFERRAL_MEMORY: Duration = Duration::from_secs(30);
 
 /// Takes a query that has just arrived.
 pub(super) fn take(
+    leader: &mut Leader,
+    state: &mut ServerState,
+    link: LinkId,
+    id: u64,
+    query: Query,
+    now: Time,
+) {
+    let bank = &state.bank;
+    if bank.id == BankId::FIRST
+        || doubt::matter_of(bank, &query).is_none()
+        || leader.check_home(bank, &query, now).is_err()
+    {
+        take_echoed(leader, state, link, id, query, now)
+    } else if leader.echoes.hold(link, id, query) {
+        leader.tend_echoes(state, now)
+    } else {
+        state.links.close(link)
+    }
+}
+
+/// Takes one that has had its [echo](super::echoes), or needs none.
+pub(super) fn take_echoed(
     leader: &mut Leader,
     state: &mut ServerState,
     link: LinkId,
@@ -82,6 +101,9 @@ pub(super) fn take(
 
 impl Leader {
     pub fn answer_queries(&mut self, state: &mut ServerState, now: Time) {
+        if !self.readers.withdrawn.is_empty() {
+            self.echoes.forget(|link, id| self.readers.withdrawn.contains(&(link, id)));
+        }
         self.readers.forget_withdrawn(&state.links);
         let mut waiting = std::mem::take(&mut self.readers.waiting);
         self.readers.wishes.clear();
@@ -133,8 +155,15 @@ impl Leader {
                 _ => self.answer(state, query, now),
             };
             let Some(answer) = answer else {
-                if let &Query::Referral { wish: Some(bank), .. } = query {
-                    self.readers.wishes.insert(bank);
+                match *query {
+                    Query::Referral { wish: Some(bank), .. }
+                        if state.bank.removal(bank).is_none() =>
+                    {
+                        self.readers.wishes.insert(bank);
+                    }
+                    Query::Referral { disk, .. } => return !self.referrals.hold(link, id, disk),
+                    Query::Clearance => return !self.clearances.hold(link, id),
+                    _ => {}
                 }
                 return true;
             };
@@ -196,7 +225,7 @@ impl Leader {
         Some(match query {
             &Query::Referral { wish, disk } => {
                 let wish = wish.filter(|&wish| bank.removal(wish).is_none());
-                let referred = wish.unwrap_or_else(|| self.refer(state, disk, now));
+                let referred = wish.or_else(|| self.refer(state, disk, now))?;
                 Answer::Banks(vec![bank.directory.get(referred)?.info.clone()])
             }
             &Query::Explain(account) => self.complete(state, bank.explain(account)),
@@ -224,6 +253,7 @@ impl Leader {
             Query::LastHosts => Answer::LastHosts(bank.events.last_hosts.clone().into()),
             Query::Unrecorded(ids) => Answer::Unrecorded(unrecorded(bank, ids.clone())),
             Query::Request(_) | Query::WriteOff(..) | Query::Witnessed(_) => return None,
+            Query::Clearance => (bank.id == BankId::FIRST).then(|| clearances::of_first(bank))?,
             &Query::CutPage { cut, bank: keeper, page } if keeper == bank.id => {
                 bank.suspensions.page(cut, page).map_or_else(Answer::Refused, Answer::Page)
             }
@@ -336,39 +366,6 @@ impl Leader {
         let counts = self.placer.reliance(&bank.catalog, &disks, &elsewhere, now)?;
         let counted_on = self.disk_lists.values().flatten().map(|&(worker, _)| worker).collect();
         Some(Reliance { counted_on, ..counts })
-    }
-
-    /// The bank that the disk was last seen at, unless that is down, or else the one with the fewest workers.
-    fn refer(&mut self, state: &ServerState, disk: Option<DiskId>, now: Time) -> BankId {
-        let stays = |bank: &BankId| state.bank.removal(*bank).is_none();
-        let mut disk_lists = self
-            .disk_lists
-            .iter()
-            .filter(|(bank, _)| stays(bank) && !state.bank.directory.is_away(**bank));
-        if let Some((&bank, _)) = disk_lists
-            .find(|(_, disk_list)| disk_list.iter().any(|(_, known)| Some(known.id) == disk))
-        {
-            return bank;
-        }
-        let referrals = &mut self.readers.referrals;
-        for referred in referrals.values_mut() {
-            while referred.pop_front_if(|(at, _)| now > *at + REFERRAL_MEMORY).is_some() {}
-        }
-        let reachable = |bank: &BankId| self.peers.get(bank).is_none_or(|peer| peer.trades(now));
-        let workers = |bank: &BankId| {
-            let referred = referrals.get(bank).map_or(0, VecDeque::len);
-            self.disk_lists.get(bank).map_or(0, Vec::len) + referred
-        };
-        let bank = state
-            .bank
-            .directory
-            .ids()
-            .filter(stays)
-            .filter(reachable)
-            .min_by_key(workers)
-            .unwrap_or(state.bank.id);
-        referrals.entry(bank).or_default().push_back((now, disk));
-        bank
     }
 
     fn status(&self, state: &ServerState) -> BankStatus {

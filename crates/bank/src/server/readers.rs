@@ -3,10 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use allback_protocol::credential::Role;
-use allback_protocol::link::{LinkId, Time};
+use allback_protocol::link::LinkId;
 use allback_protocol::message::Query;
-use allback_protocol::tables::{Disk, DiskId};
-use allback_protocol::{AccountId, BankId, WorkerId};
+use allback_protocol::{AccountId, BankId};
 
 use super::links::Links;
 
@@ -33,8 +32,6 @@ pub(super) struct Readers {
     pub inquiries: VecDeque<Inquiry>,
     /// The banks that those queries wish to be referred to, and that do not exist.
     pub wishes: BTreeSet<BankId>,
-    /// The workers that were sent to each bank and are not on its disk list yet, oldest first.
-    pub referrals: BTreeMap<BankId, VecDeque<(Time, Option<DiskId>)>>,
 }
 
 /// A reader's wish for an explanation, when the state is too large to read between two entries.
@@ -65,14 +62,6 @@ impl Readers {
                 Query::Status if has_followers => self.unchecked.push((link, id)),
                 query => self.push(link, id, query),
             }
-        }
-    }
-
-    /// Forgets the referrals of those who have arrived at `bank`.
-    pub fn handle_disk_list(&mut self, bank: BankId, disk_list: &[(WorkerId, Disk)]) {
-        if let Some(referrals) = self.referrals.get_mut(&bank) {
-            let arrived: BTreeSet<_> = disk_list.iter().map(|(_, disk)| Some(disk.id)).collect();
-            referrals.retain(|(_, disk)| !arrived.contains(disk));
         }
     }
 

@@ -31,7 +31,7 @@ impl Leader {
         let fit = bank.directory.ids().filter(|&id| trades(id) && bank.removal(id).is_none());
         let counts: BTreeMap<_, _> =
             fit.filter_map(|id| Some((id, self.feeds.workers(id)?))).collect();
-        // Without the first bank, a worker takes so long to find its new one that it would give up.
+        // Without the first bank, the others may all be behind a cut, and about to be written off.
         if self.doubts() || !is_heard(BankId::FIRST) || next_move(&counts).is_none() {
             self.relocate_at = None;
             return;
@@ -50,7 +50,8 @@ impl Leader {
         chosen.truncate(chosen.len().div_ceil(MOVING_PART));
         let own_moves = plan(counts).filter(|&(from, _)| from == bank.id).skip(leaving);
         for (link, (_, to)) in chosen.into_iter().zip(own_moves) {
-            links.send(link, &FromBank::MoveTo(to));
+            let Some(route) = bank.directory.get(to) else { continue };
+            links.send(link, &FromBank::MoveTo(route.info.clone()));
         }
     }
 }

@@ -78,7 +78,7 @@ impl Leader {
             return;
         }
         let disk_list: Vec<_> = disks.map(|(worker, disk)| (worker, disk.clone())).collect();
-        self.readers.handle_disk_list(bank, &disk_list);
+        self.referrals.handle_disk_list(bank, &disk_list);
         self.placer.handle_disk_list(bank, disk_list.clone());
         self.disk_lists.insert(bank, disk_list);
         self.duplicate_disks.note_disk_list();

@@ -38,6 +38,10 @@ impl Leader {
             feeds: Feeds::new(bank),
             cancellations: Default::default(),
             readers: Readers::default(),
+            intake: Default::default(),
+            referrals: Default::default(),
+            echoes: Default::default(),
+            clearances: Default::default(),
             absences: Default::default(),
             pairing: Default::default(),
             counting: Default::default(),
@@ -182,8 +186,9 @@ impl Leader {
     ) {
         if let Some(listened) = listened {
             self.list_self(state);
+            self.intake.handle_tick(listened);
             state.links.waiting().into_iter().for_each(|link| self.consider(state, link, now));
-            self.count_leases(state, listened);
+            self.count_leases(state, listened, now);
             self.workers.move_workers(state);
             super::frontier::tend(&mut self.room, state, &mut self.proposals);
             self.counting.tend(state, &mut self.proposals, now);
@@ -199,6 +204,7 @@ impl Leader {
                 self.absence.tend(&state.bank, first, &mut self.proposals, now);
             }
             self.tend_peers(state, now);
+            self.tend_echoes(state, now);
             self.tend_retirements(state, now);
             self.partings.tend(state, &mut self.proposals, now);
             spread::tend(&mut self.planner, &mut self.peers, state, now);
@@ -213,6 +219,8 @@ impl Leader {
             self.outgrown.tend(&state.bank, &mut self.proposals, now);
             self.reports.expire(now);
             self.answer_held_back(state, now);
+            self.refer_held(state, now);
+            self.clearances.tend(state, &mut self.peers, now);
             self.absences.tend(state, &self.readers, &mut self.proposals, listened);
             self.placer.handle_timeout(&state.bank.catalog, now);
             self.serve_placer(state, now);

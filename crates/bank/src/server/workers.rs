@@ -25,6 +25,9 @@ use crate::command::Command;
 /// Once those fenced in one tick held this many tasks, the others wait for the next tick. Taking a
 /// whole rack's tasks back at once would stall the bank.
 const RECLAIMED_PER_TICK: u32 = 32_000;
+/// A worker without a link may be among those whom this replica keeps waiting. Or it is dead, so a crowd that
+/// never ends adds only this much to its lease.
+const LONGEST_EXCUSE: Duration = Duration::from_secs(10);
 
 impl Leader {
     pub fn connect_worker(
@@ -87,6 +90,7 @@ impl Leader {
         attendance.silent_for = Duration::ZERO;
         match message {
             ToBank::Ping => {}
+            ToBank::Starved => state.links.note_starved(link, now),
             // It calls again, and sends the same commit.
             ToBank::Commit { commit, .. }
                 if !state.links.role(link).is_trusted()
@@ -145,18 +149,26 @@ impl Leader {
     }
 
     /// Fences those whose lease has run out. Only the log entry does it; this merely proposes.
-    pub fn count_leases(&mut self, state: &ServerState, listened: Duration) {
+    pub fn count_leases(&mut self, state: &ServerState, listened: Duration, now: Time) {
         let mut reclaimed = 0;
         for (&worker, identity) in &state.bank.identities.live {
             let attendance = self.workers.entry(worker).or_default();
+            if attendance.silent_for.is_zero() {
+                attendance.excused_for = Duration::ZERO;
+            }
             attendance.silent_for += listened;
+            if state.is_crowded && !attendance.link().is_some_and(|link| state.links.is_open(link))
+            {
+                attendance.excused_for = LONGEST_EXCUSE.min(attendance.excused_for + listened);
+            }
             let has_hung_up = attendance.link().is_some_and(|link| !state.links.is_open(link));
             let is_absent = has_hung_up || attendance.silent_for > ABSENCE;
             if is_absent != identity.absence.is_some() {
                 self.proposals.push(&Command::Attend { worker, is_absent });
             }
-            if attendance.silent_for > state.config.settings.lease && reclaimed < RECLAIMED_PER_TICK
-            {
+            let grace = attendance.link().map_or(Duration::ZERO, |it| state.links.grace(it, now));
+            let lease = state.config.settings.lease + attendance.excused_for + grace;
+            if attendance.silent_for > lease && reclaimed < RECLAIMED_PER_TICK {
                 reclaimed += identity.held();
                 attendance.silent_for = Duration::ZERO;
                 match identity.profile.is_client() {

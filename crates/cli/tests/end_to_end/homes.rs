@@ -44,6 +44,38 @@ fn workers_join_and_clients_connect_while_the_first_bank_is_down() {
 }
 
 #[test]
+fn after_a_power_loss_workers_go_back_to_the_bank_that_they_were_at() {
+    let turn = Turn::take();
+    let mut site = Site::start(&turn, 2);
+    let folders = ["a", "b"].map(|name| turn.path(name));
+    let worker = |it| Process::start(site.command("worker --bank 1 --dir").arg(it));
+    let workers = folders.each_ref().map(worker);
+    eventually("they have noted their bank", || {
+        folders.iter().all(|it| ["own-bank.json", "banks.json"].iter().all(|n| it.join(n).exists()))
+    });
+    drop(workers);
+    let client = connect(&site.join());
+    eventually("no bank lists their disks", || total(&client, |it| it.workers.len() as u64) == 0);
+
+    // They must need no other bank, so nothing answers at their `--join` any more.
+    let deaf = free_address();
+    for folder in &folders {
+        let note = std::fs::read_to_string(folder.join("own-bank.json")).unwrap();
+        let mut note: serde_json::Value = serde_json::from_str(&note).unwrap();
+        note["join"] = json!([deaf]);
+        std::fs::write(folder.join("own-bank.json"), note.to_string()).unwrap();
+        std::fs::remove_file(folder.join("banks.json")).unwrap();
+    }
+    (0..6).for_each(|n| site.stop(n / 3, n % 3));
+    let worker = |it| Process::start(allback(&format!("worker --join {deaf} --dir")).arg(it));
+    let _workers = folders.each_ref().map(worker);
+    site.run_all();
+    eventually("both are back", || {
+        client.status().unwrap().banks.iter().any(|it| it.id == BankId(1) && it.workers.len() == 2)
+    });
+}
+
+#[test]
 fn reads_are_not_logged() {
     let turn = Turn::take();
     let site = Site::start(&turn, 1);

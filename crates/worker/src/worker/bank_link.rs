@@ -45,6 +45,16 @@ impl BankLink<'_> {
         self.worker.session.replicas()
     }
 
+    /// Whether any of them is there, even one that does not lead.
+    pub fn is_answered(&self) -> bool {
+        self.worker.session.is_answered()
+    }
+
+    /// Says which of them has just been seen to lead.
+    pub fn expect_leader(&mut self, address: &Address, now: Time) {
+        self.worker.session.expect_leader(address, now);
+    }
+
     /// Adds replicas to try.
     pub fn learn_replicas(&mut self, addresses: &[Address]) {
         self.worker.session.learn_replicas(addresses);
@@ -58,6 +68,11 @@ impl BankLink<'_> {
     /// Tells the bank how many table bytes this node holds. It may be lost.
     pub fn send_usage(&mut self, usage: Usage, now: Time) {
         self.worker.session.send(&ToBank::Usage(usage), now);
+    }
+
+    /// Tells the bank that this node waits long for cores. It may be lost.
+    pub fn tell_starved(&mut self, now: Time) {
+        self.worker.session.send(&ToBank::Starved, now);
     }
 
     /// Tells the bank what tasks have printed and done. It may be lost.

@@ -1,8 +1,9 @@
 //! A worker that leaves for good: it drains, and stays until its disk's copies are replaced.
 
+use allback_protocol::TableId;
 use allback_protocol::link::Time;
+use allback_protocol::message::BankInfo;
 use allback_protocol::tables::{FromCatalog, ToCatalog};
-use allback_protocol::{BankId, TableId};
 
 use super::{Event, Stage, Worker};
 use crate::Origin;
@@ -67,7 +68,7 @@ impl Departure<'_> {
     }
 
     /// The bank that the next identity should join, if it was sent to one.
-    pub fn destination(&self) -> Option<BankId> {
+    pub fn destination(&self) -> Option<BankInfo> {
         self.worker.lifecycle.destination()
     }
 
