@@ -15,6 +15,8 @@
 **What it gained.** Of the seeds 120 to 239 of `--escrows --hostile`, 6 failed before and 2 after. So it is rarer, and stays a known issue.
 In seed 167 two runs kept both slots of a worker for 5 s without giving way, and we did not find what they waited for. In seed 101 no run waited: two slots served 30 jobs.
 
+The outside check had shown the held job in some runs of `escrows-brief` and `escrows-kills`. Each ran to its end once with the fix, and passed. A receiver's link that others fill is still noticed only once a transfer has been slow on it.
+
 **Cost.** A run that gives way loses its work, which is at most half of its slot's time. After a slow transfer, tables of 64 KiB to 2 MiB go into escrows for 10 s.
 
 **Tests.** `a_seated_run_that_waits_for_its_escrow_gives_way_to_another_job_unless_it_has_much_to_lose` and the one after it, `a_restart_waits_for_an_early_save_only_as_long_as_its_run_had_worked`,
