@@ -51,16 +51,16 @@ pub fn successors(seed: u64, trace: bool) -> Report {
         });
     }
     faults.sort_by_key(|(at, _)| *at);
-    let mut passed = 0;
+    let (mut passed, first_copies_by) = (0, world.now() + ms(10_600));
     for (at, fault) in faults {
         world.run(ms(at - std::mem::replace(&mut passed, at)));
         world.inject(fault);
     }
-    world.run_until(|world| !world.is_anyone_leaving());
-
+    world.run_until(|world| !world.is_anyone_leaving() || world.now() >= first_copies_by);
     if !well.is_empty() {
         assert!(world.tables_on(well).is_superset(&tables), "P7: the notice was wasted");
     }
+    world.run_until(|world| !world.is_anyone_leaving());
     // One that is slow may still lack the third copy.
     if well.len() >= 2 && !has_slow {
         assert!(world.tables_on(old).is_empty(), "a worker was not released");

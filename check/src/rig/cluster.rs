@@ -361,7 +361,7 @@ impl Cluster {
     /// Stops the load, and waits until all is freed or P5's time for that is up.
     pub fn finish(&mut self) -> Result<()> {
         // A trial has a limit of its own, and its client must tidy up after that. It says only now and then that it waits.
-        let end = record::now() + PATIENCE.as_micros() as Time;
+        let end = record::now() + PATIENCE.as_micros() as Time - 10 * SECOND;
         self.stop_load(30 * SECOND)?;
         while self.seen.finished.len() < CLIENTS
             && record::now() < self.seen.last_in_trial.min(end) + 40 * SECOND

@@ -135,6 +135,8 @@ pub enum Need {
     Confirmation,
     /// What listens at this address of the bank is of another release.
     SameRelease(Address),
+    /// Readers wait for a table, whose disks may be at a bank that its home does not hear. The wait's account is their job.
+    Reach(TableId),
 }
 
 const WORKER: &str = "`allback worker --dir DIR --domain NAME`";
@@ -149,7 +151,7 @@ impl Wait {
     pub fn may_hold_up(&self, account: AccountId) -> bool {
         !matches!(self.need, Need::Room | Need::Verdict(_))
             && (self.account.is_none_or(|held_up| held_up == account)
-                || matches!(self.need, Need::Copy(table, _) if table == account))
+                || matches!(self.need, Need::Copy(table, _) | Need::Reach(table) if table == account))
     }
 
     /// A name for scripts to match on.
@@ -179,7 +181,7 @@ impl Wait {
             Need::Backup(_) => "backup",
             Need::Confirmation => "confirmation",
             Need::Success { .. } | Need::Cleanup { .. } => "erring",
-            Need::Copy(..) => "copy",
+            Need::Copy(..) | Need::Reach(_) => "copy",
             Need::OwnFolder { .. } => "own_folder",
             Need::Domains { .. } => "domains",
             Need::Disks { .. } => "disks",
@@ -239,6 +241,9 @@ impl Wait {
             ),
             Need::Cleanup { errors, reason } => format!(
                 "a clean-up has erred {errors} times, and is being tried again. The last time, {reason}"
+            ),
+            Need::Reach(table) => format!(
+                "readers{of_job} wait for table {table}, whose disks may be at a bank that bank {bank} does not hear"
             ),
             Need::Copy(table, disks) if disks.is_empty() => {
                 format!("readers{of_job} wait for table {table}, of which no sound copy is known")
@@ -400,6 +405,7 @@ impl Wait {
                 "remove the cause within a day, or its object is left behind".into()
             }
             Need::Unhindered { .. } => "remove the cause, or run `allback cancel JOB`".into(),
+            Need::Reach(_) => "see to the bank or the link that `allback status` names".into(),
             Need::Copy(table, disks) if disks.is_empty() => {
                 format!("bring back a disk that had it, or run `allback write-off tables {table}`")
             }

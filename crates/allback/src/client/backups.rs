@@ -285,10 +285,9 @@ impl Keeper {
     fn has_starved(&self, pace: &mut Pace, status: &JobStatus) -> bool {
         self.job.client.0.homes.confirmations.tell_of_missing(&self.job.client, status.id);
         let waits = self.job.client.waits(status.id).unwrap_or_default();
-        if !waits
-            .iter()
-            .any(|it| it.account == Some(status.id) && matches!(it.need, Need::Copy(..)))
-        {
+        if !waits.iter().any(|it| {
+            it.account == Some(status.id) && matches!(it.need, Need::Copy(..) | Need::Reach(_))
+        }) {
             return false;
         }
         let now = Instant::now();

@@ -37,11 +37,11 @@ pub(super) fn of(leader: &Leader, state: &ServerState, only: Option<AccountId>) 
     waits.extend(leader.placer.shortage().map(|need| Wait::of_bank(state.bank.id, need)));
     for (table, account) in leader.placer.missed() {
         let Some(record) = state.bank.catalog.get(table) else { continue };
-        waits.push(Wait {
-            bank: state.bank.id,
-            account,
-            need: Need::Copy(table, record.disks.clone()),
-        });
+        let need = match leader.placer.misses_a_bank() {
+            true => Need::Reach(table),
+            false => Need::Copy(table, record.disks.clone()),
+        };
+        waits.push(Wait { bank: state.bank.id, account, need });
     }
     waits.extend(leader.duplicate_disks.needs().map(|need| Wait::of_bank(state.bank.id, need)));
     waits.extend(leader.duplicate_banks.waits());

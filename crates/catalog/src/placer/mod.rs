@@ -427,7 +427,12 @@ impl Placer {
     /// Some of the tables that readers have long been asking for, with no copy on a live worker. Each
     /// job whose tasks are among those readers comes with at least one.
     pub fn missed(&self) -> impl Iterator<Item = (TableId, Option<allback_protocol::JobId>)> {
-        self.missed.for_long().into_iter().filter(|_| !self.misses_a_bank)
+        self.missed.for_long().into_iter()
+    }
+
+    /// Whether those may be on disks of which it knows nothing.
+    pub fn misses_a_bank(&self) -> bool {
+        self.misses_a_bank
     }
 
     /// How many saved tables had no copy on a live worker, in the last sweep.

@@ -318,6 +318,36 @@ fn a_job_that_has_lost_a_table_before_its_first_backup_fails_once_that_is_writte
 }
 
 #[test]
+fn a_job_goes_back_for_a_lost_table_while_an_empty_bank_is_down() {
+    let turn = Turn::take();
+    let up = Up::with_test_tasks(&turn, "--banks 2 --replicas 1 --workers 1");
+    up.pids("worker").into_iter().for_each(|pid| signal(pid, libc::SIGSTOP));
+    let client = up.client();
+    eventually("it is fenced", || total(&client, |bank| bank.workers.len() as u64) == 0);
+    let machine = |name: &str| {
+        let mut worker = lone_worker(&up);
+        worker.env("ALLBACK_DIR", turn.path(name)).env("ALLBACK_DOMAIN", "one");
+        worker.env("ALLBACK_CACHE_NAME", format!("{name}-{}", up.process.pid()));
+        Process::start(worker.env("ALLBACK_SLOTS", "4").env("ALLBACK_BANK", "0"))
+    };
+    let (spot, name) = (machine("spot"), crate::homes::name_at(&client, 0, "job"));
+    let (creator, reader) = (Gate::new(&turn, "creator"), Gate::new(&turn, "reader"));
+    let pass = Do::PutAndPass { len: 5000, creator: creator.clone(), reader: reader.clone() };
+    let job = client.submit(&name, &pass).unwrap();
+    let mut keeper = up.command(&format!("wait {name} --every 1h --rewind-after 1s"));
+    creator.open();
+    reader.first_arrival();
+    eventually("the putter has counted", || job.status().unwrap().tally.finished == 1);
+    let _keeper = Process::capture(keeper.arg("--back-up-to").arg(turn.path("place")));
+    eventually("there is a backup", || has_backup(&job));
+    signal(up.pids("bank")[1], libc::SIGSTOP);
+    drop(spot);
+    reader.open();
+    let _new = machine("new");
+    within(60, "it has gone back", || job.status().unwrap().rewinds == 1);
+}
+
+#[test]
 fn a_task_that_catches_the_error_for_a_lost_table_still_sends_its_job_back() {
     let turn = Turn::take();
     let up = banks_alone(&turn, 1);
