@@ -20,6 +20,6 @@
 
 **It now writes in order to find out.** A replica that waits only because its own last write was slow syncs an empty record, at most twice in a term. The first may end just as the disk recovers, and more gained nothing.
 Each can hold up its vote by one write, so a disk that syncs within P5's 250 ms never does it. The worst of the 150 recoveries fell from 5.7 s to 5.01 s, and the next to 4.0 s.
-In both of those the slow replica had already been elected. A leader's patience of 4.5 s instead of 5 did not bring the worst under 5 s, so we left that.
+In both of those the slow replica had already been elected. A leader's patience of 4.5 s instead of 5 did not bring the worst under 5 s, so we left that. The script for real processes showed nothing with this change or without it.
 
 **Test.** `a_majority_that_finds_its_disks_recovered_does_not_wait_for_one_that_stays_slow`.

@@ -11,6 +11,8 @@ The other is in the worker: behind hundreds of threads, its driver needs several
 
 [A lease that grows with the silences seen](../overload.md#options-that-lost) would also grow after a pause or a cut, and so break P5 at the next one. The kernel counts neither as a wait.
 
-**Cost.** A starved worker that is then paused or cut off holds its tasks for 10 s. Each worker reads one file of `/proc` about once a second. A worker that starves all at once, with no slow turn before, is still fenced.
+**Cost.** A starved worker that is then paused or cut off holds its tasks for 10 s. Each worker reads one file of `/proc` about once a second.
+
+**What is left.** The script then had 0 and 2 fences, beside a compiler, so it stays a known issue. We guess that those workers starved all at once, with no slow turn before to tell of. The run with 2,000 was not repeated.
 
 **Tests.** `a_worker_that_is_short_of_cores_has_longer_unless_it_hangs_up` in `crowd_stories.rs`, and `only_long_waits_count_and_not_many_short_ones`.
