@@ -280,6 +280,8 @@ fn ship_script(up: &Up, turn: &Turn, words: &str, work: &str) -> allback::Job {
 fn find_does_not_pass_over_a_large_folder_that_the_first_task_is_given() {
     let turn = Turn::take();
     let up = Up::new(&turn, "--allow-programs --workers 1 --banks 1");
+    // So it lies outside the project.
+    fs::create_dir_all(turn.path("program/.git")).unwrap();
     fs::create_dir(turn.path("problems")).unwrap();
     (0..2500).for_each(|n| fs::write(turn.path(&format!("problems/{n}")), "").unwrap());
     let job = ship_script(&up, &turn, r#"job work "../problems""#, "eval find $it >/dev/null");
