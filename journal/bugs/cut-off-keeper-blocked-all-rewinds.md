@@ -11,4 +11,6 @@ To stop the reminders altogether was the obvious cure, and would have brought ba
 
 **Cost.** During such an outage, a second `resume` of the same job makes the first fail.
 
+**What is left.** In the tester's scene the job now goes back 43 s after the cut, in each of three runs, where a killed client costs about 12 s. We have not found what the rest is spent on.
+
 **Test.** `a_call_that_has_lost_its_own_bank_leaves_its_job_to_another` in `end_to_end/hard_suspends.rs`.
