@@ -45,7 +45,8 @@ Single runs on five cores of a busy machine, with 1,200 workers, TLS and tasks o
 | workers at each bank | most at bank 0 | 149 to 156 |
 | healthy workers fenced | 476 | 1 |
 
-The last three rows are from before the last step above.
+The last three rows are from before the last step above. **A later run of the final code missed the aim:** 46% from 12 s on and rising, with 120 fences. Bank 0 had its share and always answered.
+The 18 other replicas shared one core, and some missed `status` even before the fault. Another run never filled its slots at all. We have not told a want of cores from a fault of the design, so an optimised build must repeat this.
 
 ## What is left
 
