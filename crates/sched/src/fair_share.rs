@@ -257,19 +257,21 @@ impl FairShare {
     pub fn charge(&mut self, job: JobId, took: Duration) {
         let (stake, is_in_turn) = (self.stake(job), self.used(job).out_of_turn == 0);
         let Some(owner) = self.owners.get_mut(&stake.owner) else {
-            self.level.rise(took, stake.weight);
+            self.level.rise(if is_in_turn { took } else { Duration::ZERO }, stake.weight);
             return self.used(job).time += weighed(took, stake.weight);
         };
         owner.has_short_runs = took < SHORT_RUN;
         let mut took = took;
-        if !is_in_turn {
+        if is_in_turn {
+            self.level.rise(took, owner.weight);
+            owner.level.rise(took, stake.weight);
+        } else {
+            // No level rises. The rivals could not have had that time, and every newcomer would wait for them to make it up.
             let paid_at = std::mem::replace(&mut owner.paid_at, self.level.even);
             let share = self.level.even.saturating_sub(paid_at) * owner.weight.thousandths() / 1000;
             took = took.min(share / 2);
         }
-        self.level.rise(took, owner.weight);
         owner.used.time += weighed(took, owner.weight);
-        owner.level.rise(took, stake.weight);
         self.used(job).time += weighed(took, stake.weight);
     }
 
@@ -415,4 +417,23 @@ fn a_line_of_short_tasks_does_not_wait_for_a_round_at_each_step() {
         (0..).take_while(|_| run(&jobs) != line).count()
     });
     assert!(waits.iter().sum::<usize>() <= 20, "{waits:?}");
+}
+
+#[test]
+fn runs_out_of_turn_do_not_keep_a_newcomer_waiting() {
+    let [wide, small, late] = [0, 1, 2].map(|n| JobId::new(allback_protocol::BankId::FIRST, n));
+    let (mut turns, second) = (FairShare::default(), Duration::from_secs(1));
+    for _ in 0..100 {
+        turns.choose([small].into_iter());
+        turns.charge(small, second);
+        turns.start_out_of_turn(wide);
+        turns.charge(wide, second);
+        turns.stop(wide);
+    }
+    let before = (0..100).take_while(|_| {
+        let job = turns.choose([small, late].into_iter()).unwrap();
+        turns.charge(job, second);
+        job != late
+    });
+    assert!(before.count() <= 1);
 }
