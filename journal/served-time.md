@@ -45,4 +45,5 @@ A job of small tasks that is alone pays one more addition for each run at its wo
 - A worker picked a job by its own account, and the task then went to the best worker. In seed 327 that one never had a turn of its own. Now a worker passes over a task for which another is better.
 - A job that left between two steps was a newcomer at each, and waited for a whole round. Seed 143 of `--hostile` showed it: five steps of 1 ms took over 5 s on one busy slot. The last 32 jobs to leave now keep their time.
 - Runs out of turn raised the clock, though no rival could have had that time. So beside wide tasks every newcomer waited the full 5 s for each rival, and 19 s in seed 443.
+- A worker holds sticky tasks of at most 64 jobs, and those were topped up for ever, so a 65th never began. A model that tested the change showed that. While one is shut out, the oldest now gets no more until it has run out there.
 - Making all last runs stay light would have let one task of an hour use up the reserve.

@@ -6,10 +6,14 @@ folder = "problems" if CONTROL else "../problems"
 for number in range(5 if CONTROL else 2100):
     write(f"{folder}/{number}.p")
 write("count.sh", "find $PROBLEMS -name '*.p' | wc -l")
-compare("""
+compare(
+    """
     import subprocess, allback
     @allback.task
     def solve(cx): return subprocess.getoutput("sh count.sh")
     if __name__ == "__main__":
         BOTH
-""", client={"PROBLEMS": folder}, workers={"PROBLEMS": folder})
+""",
+    client={"PROBLEMS": folder},
+    workers={"PROBLEMS": folder},
+)

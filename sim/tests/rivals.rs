@@ -55,6 +55,13 @@ fn many_owners_share_a_worker_for_which_all_have_sticky_backlogs() {
 }
 
 #[test]
+fn more_sticky_backlogs_than_a_worker_holds_at_once_all_go_on() {
+    let backlog = |owner| (owner, Backlog, &[STICKY][..], 100);
+    let times = times(fleet(1, 4), &Vec::from_iter((0..66).map(backlog)));
+    assert!(times.iter().all(|&it| it > 0.2), "{times:?}");
+}
+
+#[test]
 fn wide_and_sticky_tasks_share_by_time_and_not_by_count() {
     let (wide, both) = (&[Step::Slots(2)][..], &[Step::Slots(2), STICKY][..]);
     for [long, short] in [[wide; 2], [&[STICKY][..]; 2], [both; 2], [wide, both], [both, wide]] {

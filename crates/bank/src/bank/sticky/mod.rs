@@ -219,13 +219,17 @@ fn pop_for_starved_job(
     let enough = demand.width.saturating_add(identity.summary.1.depth).min(demand.want) as usize;
     let is_full = held.iter().nth(MAX_JOBS - 1).is_some();
     let next = tasks.by_owner(parts).take(LOOKS).flat_map(|jobs| jobs.take(LOOKS));
-    Vec::from_iter(next).into_iter().find_map(|job| {
+    let next = Vec::from_iter(next);
+    // One must run out there, or a job that is shut out would wait until another's backlog has ended.
+    let shuts_out = is_full && next.iter().any(|&job| held.of(job) == 0);
+    let gives_way = held.iter().filter(|_| shuts_out).map(|(job, _)| job).min();
+    next.into_iter().find_map(|job| {
         let has = held.of(job);
         if is_full && has == 0 {
             return None;
         }
         tasks.end_turn(parts, job);
-        (has < enough).then(|| tasks.pop_ready_of(parts, windows, job))?
+        (has < enough && gives_way != Some(job)).then(|| tasks.pop_ready_of(parts, windows, job))?
     })
 }
 
