@@ -15,7 +15,7 @@
 **What it gained.** Of the seeds 120 to 239 of `--escrows --hostile`, 6 failed before and 2 after. So it is rarer, and stays a known issue.
 In seed 167 two runs kept both slots of a worker for 5 s without giving way, and we did not find what they waited for. In seed 101 no run waited: two slots served 30 jobs.
 
-The outside check had shown the held job in some runs of `escrows-brief` and `escrows-kills`. Each ran to its end once with the fix, and passed. A receiver's link that others fill is still noticed only once a transfer has been slow on it.
+The outside check had shown the held job in some runs of `escrows-brief` and `escrows-kills`. Each ran to its end once with the fix, and passed, which is too little to drop the known issue. A receiver's link that others fill is still noticed only once a transfer has been slow on it.
 
 **Cost.** A run that gives way loses its work, which is at most half of its slot's time. After a slow transfer, tables of 64 KiB to 2 MiB go into escrows for 10 s.
 

@@ -4,7 +4,10 @@ import os
 
 from rig import CONTROL, TOP, compare, write
 
-write("../site-packages/factors.py", "import sympy\ndef learn(n, p): sympy.factor_cache[n] = p")
+write(
+    "../site-packages/factors.py",
+    "import sympy\ndef learn(n, p): sympy.factor_cache[n] = p",
+)
 os.environ["PYTHONPATH"] = str(TOP / "site-packages")
 compare(f"""
     import allback, factors, sympy

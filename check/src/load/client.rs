@@ -407,7 +407,7 @@ impl Mix {
                 [jobs(&[Short, Short]), vec![Work::Pins], journeys].concat()
             }
             Mix::Survivors => {
-                let staying = vec![Work::Trials("journey", super::survivor::staying); 2];
+                let staying = vec![Work::Trials("journey", super::survivor::staying); 3];
                 let passing = vec![Work::Trials("journey", super::survivor::passing); 2];
                 [jobs(&[Bare, Bare]), staying, passing].concat()
             }

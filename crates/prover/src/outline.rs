@@ -298,12 +298,28 @@ fn is_ignored(folder: &Path) -> bool {
     // A task that submits a job would fail if it read that.
     let lines = if is_placeholder(&file) { Vec::new() } else { fs::read(file).unwrap_or_default() };
     let name = folder.file_name().unwrap_or_default().to_string_lossy();
-    String::from_utf8_lossy(&lines).lines().any(|it| it.trim_end_matches('/') == name)
+    has_line(&lines, &name)
+}
+
+fn has_line(file: &[u8], name: &str) -> bool {
+    let text = allback_protocol::text::of_file(file)
+        .unwrap_or_else(|| String::from_utf8_lossy(file).into());
+    text.lines().any(|it| [it, it.trim()].iter().any(|it| it.trim_end_matches('/') == name))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_folder_is_ignored_however_an_editor_has_saved_its_line() {
+        for text in ["results", "\u{feff}results\r\n", "other\nresults/ \n"] {
+            let wide = format!("\u{feff}{}", text.trim_start_matches('\u{feff}'));
+            let wide = Vec::from_iter(wide.encode_utf16().flat_map(u16::to_le_bytes));
+            assert!(has_line(text.as_bytes(), "results") && has_line(&wide, "results"));
+            assert!(!has_line(text.as_bytes(), "result"));
+        }
+    }
 
     /// Each of these folders has too many names to be among the nearest. `own/run.sh` has the `script`.
     fn machine(large: &[&str], script: &[u8]) -> tempfile::TempDir {

@@ -239,6 +239,27 @@ async fn a_put_replaces_a_copy_whose_disk_has_gone_or_come_back_without_it_befor
 }
 
 #[tokio::test]
+async fn a_putter_replaces_a_lost_copy_of_which_its_home_cannot_hear() {
+    let cluster = Cluster::new();
+    let (mut nodes, putter) = (cluster.workers(3).await, cluster.client().await);
+    let table = Table::new(cluster.open(), 2 * MB);
+    cluster.home.lock().ignores_saves = true;
+    let pending = putter.store.start_save(table.id, table.bytes.clone().into());
+    within(30, "its report", || cluster.home.lock().last_ignored.is_some()).await;
+
+    let options = cluster.kill_and_fence(nodes.remove(0));
+    let tables = options.dir.as_ref().unwrap().join("tables");
+    fs::remove_file(tables.join(table.id.to_string())).unwrap();
+    let back = cluster.start(options).await;
+    within(30, "a report that is not sure of it", || cluster.home.lock().last_ignored < Some(3))
+        .await;
+    cluster.home.lock().lose_bank_of(back.id);
+    cluster.home.lock().ignores_saves = false;
+    pending.await.unwrap();
+    assert_eq!(cluster.sound_copies(&table), 3);
+}
+
+#[tokio::test]
 async fn a_put_replaces_a_copy_that_is_lost_while_its_home_does_not_answer() {
     let cluster = Cluster::new();
     let (mut nodes, putter) = (cluster.workers(3).await, cluster.client().await);
