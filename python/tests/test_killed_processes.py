@@ -216,12 +216,14 @@ def test_a_client_may_set_the_folder_before_it_starts_a_cluster(temporary):
 
 @pytest.mark.parametrize("ship", [True, False])
 def test_a_socket_fits_although_the_workers_folder_has_a_long_path(temporary, monkeypatch, ship):
-    listen = 'with Listener() as it: return os.environ["TMPDIR"], os.path.realpath(it.address)'
+    # The folder ends with its process, and that may end with its job.
+    own = 'os.path.isdir(os.environ["TMPDIR"]) and os.environ["TMPDIR"]'
+    listen = f"with Listener() as it: return {own}, os.path.realpath(it.address)"
     put({"work.py": "import os\nfrom multiprocessing.connection import Listener\n" + task(listen)})
     (long := temporary / ("x" * 100)).mkdir()
     monkeypatch.setenv("TMPDIR", str(long))
     with allback.LocalCluster(1, modules=["work.py"], ship=ship, dir=temporary / "c") as cluster:
         code = "import work; print(*client.run(work.solve).results[0])"
         folder, socket = client(cluster, code, ship).split()
-        assert Path(socket).is_relative_to(long.resolve()) and os.path.isdir(folder)
+        assert Path(socket).is_relative_to(long.resolve()) and os.path.isabs(folder)
     within(30, lambda: not os.path.lexists(Path(folder).parent) and not os.listdir(long))

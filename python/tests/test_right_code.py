@@ -180,7 +180,7 @@ def test_a_worker_runs_what_it_has_digested_and_neither_bytecode_nor_a_later_edi
 
 def test_a_script_runs_what_it_has_imported_whatever_is_saved_later():
     script = """
-        import os, signal, allback, rules
+        import contextlib, os, signal, allback, rules
         @allback.task
         def solve(cx):
             return rules.FACTOR, os.getpid()
@@ -189,7 +189,9 @@ def test_a_script_runs_what_it_has_imported_whatever_is_saved_later():
             with allback.LocalCluster(1) as cluster:
                 [(before, pid)] = cluster.run(solve).results
                 open(__file__, "a").write("# Saved.")
-                os.kill(pid, signal.SIGKILL)
+                # It may have ended with its job.
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGKILL)
                 job = cluster.submit("after the restart", solve)
                 job.wait(60)
                 [(after, _)] = job.results()
