@@ -71,6 +71,8 @@ All the decisions follow by subject.
 - [Telling workers what changed](feeds.md): one feed, and cancellations only to those who hold the scope.
 - [Evening out the workers](evening-out.md) among the banks.
 - [Stalls](stalls.md): snapshots in a forked child, work spread over entries, and a limit on the frontier.
+- [A fleet that starts at once](power-loss.md).
+- [The waits of a bank that no rule can end](banks-that-wait.md).
 
 ## Tasks and tables
 
@@ -146,6 +148,11 @@ All the decisions follow by subject.
 - [Keeping readers where their table is](readers.md), and spreading them once that pays for a fetch.
 - [One table, read everywhere at once](hot-tables.md): the readers form a tree.
 - [Table traffic of other shapes](other-traffic.md), and a table that is larger than memory.
+- [One account of served time](served-time.md).
+- [An escrow whose scope is cancelled](cancelled-escrows.md).
+- [A machine that hangs but keeps its lease](hung-machines.md).
+- [The losses that were still listed](losses-that-are-left.md).
+- [What protection does not cover, and what we tried](limits-of-protection.md).
 
 ## People and other languages
 
@@ -185,6 +192,11 @@ All the decisions follow by subject.
 - [Output](output.md): why a leader keeps it in memory, and time that is sampled.
 - [The status page](status-page.md), and how it costs the banks next to nothing.
 - [Outages that nobody heard of](silent-outages.md): a missing first bank, the monitor, evictions and clouds' notices.
+- [Outlining the folders that a job mentions](mentioned-folders.md).
+- [Floods, scans and ended jobs in the watch](floods-and-scans.md).
+- [What an import gives to a package](what-imports-give.md).
+- [One job's variables, in the next](variables-between-jobs.md).
+- [The wrong answers that had become rules](rules-that-nothing-checked.md).
 
 ## Checking and measuring
 

@@ -164,3 +164,15 @@ The method is the same, with five runs each, and `allback bench latency --jobs 1
 
 The three slow runs under kills lasted long enough for a third kill of a leader, so that ratio is not sure. The later verdict is probably [the second sync](bugs/damaged-ends-rolled-a-bank-back.md), which we did not time alone.
 With syncs of 120 ms, a model that tested the replicas saw a failover take 1.4 s in place of 0.7.
+
+## From bb87b84a to d08d8a5d
+
+Release builds ran in turns, three times each.
+
+| | bb87b84a | d08d8a5d |
+|---|---|---|
+| The rig's share of busy slots, % | 92.3, 91.8, 91.6 | 90.4 on a busy host, 92.4, 91.4 |
+| 500 hops of `relay`, s | 4.5, 7.6, 3.8 | 7.8, 4.8, 7.2 |
+| Its tables are freed | at once | after about 2 s |
+
+A put that waits now takes one more log entry. But `relay` has two speeds in every build, a half apart, so three runs cannot show that cost. We guess that they depend on the job's home.

@@ -24,4 +24,20 @@ Their random faults showed nothing: 6.3 million tasks, 960 jobs with lemmas or o
 
 **So the fixes had caused 14 new bugs, and their own tests had caught none of those.** Most lay where a change met something that its author had not run: an older release's job, an odd path, a slow link, a second job.
 
-No tester has met the fixes for these finds, nor those for [results between languages](unshipped-processes.md), [the waits of a cut](cuts-without-waits.md), or the refusals of Python's state.
+## On c7dc2e85, which has those fixes
+
+Three more, in 30 to 40 minutes each, found 29. Sixteen were new since bb87b84a.
+
+| part | losses | wrong answers | hangs | others | new since bb87b84a | the worst |
+|---|---|---|---|---|---|---|
+| Tables, escrows and the record | 1 | 2 | 1 | 3 | 3 | [A cancellation in an escrow still lost its proof](bugs/cancel-lost-in-an-escrow.md), by way of the first fix. |
+| Clients and provers | 0 | 12 | 1 | 5 | 11 | A path that one `Program` job returned was dead in the next. |
+| The operator's tools | 1 | 1 | 1 | 1 | 2 | [A restored job went back to an undone backup](bugs/restored-job-returned-to-an-undone-backup.md). |
+
+The record of clients' calls broke no promise, in 910 jobs, 5.2 million tasks and 187 faults.
+
+## On the fixes for those
+
+| what they tried to break | minutes | new bugs that the fixes had caused | older bugs that they had left | the worst |
+|---|---|---|---|---|
+| [Served time](served-time.md), and what operators are told | 22 | 3 | 2 | [A drain forgot a worker that never heard](bugs/drained-worker-never-heard.md) if its neighbour had. |

@@ -605,3 +605,79 @@ Each says what happened, what found it, and what fixed it.
 - [A paused home confirmed a copy whose disk had gone](paused-home-confirmed-a-lost-copy.md).
 - [The simulator's judge took a replaced load for a lost job](judge-missed-a-failed-load.md).
 - [A result overtook its run's cost](result-overtook-its-cost.md).
+- [Silence was answered with advice that cannot be undone](advice-without-evidence.md).
+- [A task that had erred four times waited for good](aimed-task-waited-for-good.md).
+- [The fifth coroutine's job had the sixth one's variables](async-submit-read-a-later-value.md).
+- [`wait_async` warned of nothing](async-wait-never-warned.md).
+- [Workers gave up a busy S3 after 3 s](busy-s3-was-given-up.md).
+- [A cancellation from inside an escrow lost its proof](cancel-lost-in-an-escrow.md).
+- [A cancelled future restarted its worker](cancelled-future-restarted-its-worker.md).
+- [A client that was cut off kept all others from a rewind](cut-off-keeper-blocked-all-rewinds.md).
+- [`drain --wait` waited for the disk of another host](drain-waited-for-another-hosts-disk.md).
+- [A drained worker had never heard its notice](drained-worker-never-heard.md).
+- [An ended job kept its device](ended-job-kept-its-device.md).
+- [Equal arguments were refused as a repeat](equal-arguments-were-refused.md).
+- [Four rare ends of escrows](escrows-that-failed-or-held-a-job.md).
+- [A solver lacked the flags that the client had added](extended-variable-hid-a-change.md).
+- [A script's `find` passed over a large folder](find-passed-over-a-mentioned-folder.md).
+- [`finish_put` returned on a copy that it knew to be lost](finish-put-counted-a-lost-copy.md).
+- [A flipped bit was blamed on a later release](flipped-bit-blamed-a-later-release.md).
+- [Small jobs took every slot, by becoming heavy one after another](former-light-jobs-took-every-slot.md).
+- [An import gave z3 another definition, through a function](import-read-a-setting-in-a-function.md).
+- [An import gave z3 what only the client's environment had](import-read-the-environment-unseen.md).
+- [Installed tasks failed if the client's environment lay elsewhere](installed-tasks-in-another-place.md).
+- [A `run` went on after Ctrl-C while no bank answered](interrupted-run-went-on.md).
+- [With `ship=False`, a job got a variable as another had left it](job-got-anothers-variables.md).
+- [joblib failed on a `Program`'s solver, or got a second copy of its classes](joblib-got-a-programs-code-by-value.md).
+- [`json` wrote null for a path](json-passed-over-poison.md).
+- [A shipped small job lost the slot that was kept for it](kept-slot-lost-in-a-fetch.md).
+- [A restored bank that lacked a backup waited for an operator after one kill](kill-in-a-restores-first-roll-call.md).
+- [A late report of copies saved a table that had lost one](late-report-saved-a-table.md).
+- [Only the task that imported a module was in that module's folder](later-task-lost-an-imports-folder.md).
+- [Live disks passed for lost](live-disks-passed-for-lost.md).
+- [Workers of one slot kept none if their pools differed](mixed-pools-kept-no-slot.md).
+- [The new layout of a copy broke four sound programs](new-layout-broke-sound-programs.md).
+- [New workers failed a job whose sticky tasks were on disk](newcomers-failed-a-sticky-backlog.md).
+- [An old backup that had run elsewhere could delete a suspended job](old-backup-deleted-a-suspended-job.md).
+- [A job from before an upgrade found no proof](old-job-kept-a-stale-hash.md).
+- [Old sticky keys stalled a leader at each join](old-sticky-keys-stalled-a-leader.md).
+- [The only slot stayed vacant beside a worker that drained](only-slot-stayed-vacant.md).
+- [A task's own end was excused for ever](own-ends-were-excused-for-ever.md).
+- [A worker ran other code of a package in the same version](package-under-another-name.md).
+- [Results in a pen delayed the verdict](pen-delayed-the-verdict.md).
+- [A `Program` found no problems in the folder that it was given](program-got-a-path-that-was-not-there.md).
+- [A prover waited for the locks of its earlier tables](prover-waited-for-its-earlier-locks.md).
+- [Python's `resume` with a program could not be repeated](python-resume-could-not-be-repeated.md).
+- [A Python task passed on a kept table, and ended before its save](python-spawn-of-a-kept-table.md).
+- [Reading its own files failed a job](reading-own-files-failed-a-job.md).
+- [A job's new program could not read its tasks under another file name](renamed-program-lost-its-classes.md).
+- [A script could not repeat its `submit` after an upgrade](repeat-after-an-upgrade.md).
+- [A repeated `submit` answered for data that had since changed](repeat-ignored-its-data.md).
+- [A file that was moved into place passed for unedited](replaced-file-passed-for-unedited.md).
+- [A bank that lost a job's home while a copy was written ran none of the job](reported-part-waited-for-its-home.md).
+- [After a power loss most workers joined one bank, which fenced them for minutes](restarted-fleet-crowded-into-one-bank.md).
+- [A restored job went back to a backup that the restore had undone](restored-job-returned-to-an-undone-backup.md).
+- [A resumed job ran before its place had a backup](resumed-job-had-no-way-back.md).
+- [A mended job lost a set-up that was in another module](retry-dropped-a-set-up-elsewhere.md).
+- [An owner's wide or small jobs starved its other jobs](runs-out-of-turn-starved-their-owner.md).
+- [A scanner failed a long task](scanner-failed-a-long-task.md).
+- [A second checkpoint lost its pool](second-checkpoint-lost-its-pool.md).
+- [A shipped task mended a job's set-up away](shipped-task-mended-a-set-up-away.md).
+- [Shipped tasks overran their slots](shipped-tasks-overran-their-slots.md).
+- [A slow metadata service hid a cloud's notice](slow-metadata-hid-a-notice.md).
+- [A put on a slow link threw its own copies away](slow-put-threw-its-copies-away.md).
+- [A name forged a line, a watcher read cuts, and a byte order mark hid an address](small-holes-in-commands.md).
+- [Workers that were only short of cores were fenced](starved-workers-were-fenced.md).
+- [Sticky backlogs starved each other](sticky-backlogs-starved-each-other.md).
+- [Sticky keys strayed in an election, and their backlogs stayed behind](sticky-keys-strayed-between-banks.md).
+- [A task waited for ever on a hung machine](task-waited-on-a-hung-machine.md).
+- [A bank that was written off while its VM was frozen confirmed jobs once it was resumed](thawed-bank-confirmed-jobs.md).
+- [A protected job's verdict waited behind any backup](verdict-waited-behind-a-backup.md).
+- [Jobs that came and went starved one that stayed](visitors-starved-a-job.md).
+- [`status` did not name the pool that tasks waited for](wait-named-no-pool.md).
+- [Waiting workers kept a bank's replicas from finding each other](waiting-workers-kept-replicas-apart.md).
+- [Runs that waited for saves took every slot, and large saves stalled a held job](waits-for-saves-took-every-slot.md).
+- [Wide tasks starved sticky ones, and were shared by count](wide-tasks-had-turns-of-their-own.md).
+- [A worker stood idle for saves that had no disks](worker-idled-for-saves-without-disks.md).
+- [A worker panicked in an async `main`](worker-panicked-in-an-async-main.md).
+- [`wait` with a worker's credential got no verdict](workers-credential-got-no-verdict.md).
