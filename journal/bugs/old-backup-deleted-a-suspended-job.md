@@ -6,7 +6,8 @@
 
 **Cause.** The home compared only ages, and a fork may be older than the trunk.
 
-**Fix.** A job and its copies list the ages at which it was resumed, the last 16. A copy descends from a suspended job only if it has that job's last age in its list. If the list begins later, as after a stay under an earlier release, ages decide as before.
+**Fix.** A job and its copies list the ages at which it was resumed, the last 16. A copy descends from a suspended job only if it has that job's last age in its list. If the list begins later, ages decide as before, but only if it is full or the job has no list itself. Either may then have been under an earlier release.
+The first version let ages decide for any such list, also an empty one. A model that tested it resumed a job from an early backup, suspended it with a proof, and had a later backup delete that.
 We had rejected a chain of ancestors as a new format that grows. A field with a default is neither, once "too long ago" may fall back on the old rule.
 
 **Cost.** Up to 128 bytes for each job that was resumed.

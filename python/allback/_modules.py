@@ -37,6 +37,9 @@ texts: dict[str, bytes] = {}
 name_of_file: dict[str, str] | None = None
 # The folder in which each task starts.
 folder = -1
+# The module whose import has last entered a folder, and that folder until the task has ended.
+mover: str | None = None
+entered: str | None = None
 # The module that was last seen to run as a script, and its file.
 _script: tuple[ModuleType, str] | None = None
 # The name of a script in a child that `multiprocessing` has started anew. It travels as a notebook does.
@@ -194,11 +197,11 @@ class _Loader(SourceFileLoader):
             sys.modules["__main__"] = module
         if self.name == main_of_job:
             module.__name__ = "__main__"
-        before = os.readlink("/proc/self/cwd"), folder
+        before = os.readlink("/proc/self/cwd")
         super().exec_module(module)
-        # No later task repeats the import.
-        if (os.readlink("/proc/self/cwd"), folder) != before:
-            start_tasks_here()
+        if (after := os.readlink("/proc/self/cwd")) != before:
+            global mover, entered
+            mover, entered = self.name, after
 
     def get_code(self, name: str) -> CodeType:
         """Never from cached bytecode, which can be stale, and has its sets in another order."""
@@ -227,6 +230,14 @@ class _Guards(ast.NodeTransformer):
             node = self.visit(node)
             self.is_in_test = False
         return node
+
+
+def follow_imports() -> None:
+    """After a task. No later one repeats its imports, so they start where those have led, unless it has left."""
+    global entered
+    if entered == os.readlink("/proc/self/cwd"):
+        start_tasks_here()
+    entered = None
 
 
 def start_tasks_here() -> None:

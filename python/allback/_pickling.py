@@ -8,7 +8,6 @@ import copyreg
 import functools
 import hashlib
 import io
-import marshal
 import pickle
 import pickletools
 from collections.abc import Callable, Sequence
@@ -27,7 +26,6 @@ STEPS_TO_ORDER = 2_000_000, 4
 STEP_BYTES = 256
 # A task or a result of more is refused.
 MAX_PAYLOAD_BYTES = 1 << 20
-NUMBERS = id(int), id(float)
 
 # Gives a hash of what a table holds.
 Likeness = Callable[[TableRef], bytes | None]
@@ -144,21 +142,11 @@ class _Order:
         self.sets: dict[int, _Set] = {}
         self.left, self.joins = steps, joins
         self._firsts: dict[object, object] = {}
-        self._met: dict[int, tuple[object, object]] = {}
 
     def joined(self, it: Any) -> object:
-        """The first that was met of the texts or the tuples that are just like it."""
-        if type(it) is tuple and id(it) not in self._met:
-            key = (
-                *(
-                    marshal.dumps(n, 2) if id(type(n)) in NUMBERS else id(self.joined(n))
-                    for n in it
-                ),
-            )
-            self._met[id(it)] = it, self._firsts.setdefault(key, it)
-        if type(it) is str or type(it) is bytes:
-            return self._firsts.setdefault((type(it), it), it)
-        return self._met[id(it)][1] if type(it) is tuple else it
+        """The first that was met of the texts that are just like it. A task may tell two tuples apart by `is`."""
+        is_text = type(it) is str or type(it) is bytes
+        return self._firsts.setdefault((type(it), it), it) if is_text else it
 
     def spend(self, steps: int) -> None:
         self.left -= steps

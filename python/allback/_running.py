@@ -58,6 +58,7 @@ def connect() -> None:
 def serve(types: list[tuple[str, str]]) -> None:
     """Runs the tasks of these names and shapes, until the worker ends this process."""
     _modules.start_tasks_here()
+    _modules.mover = _modules.entered = None
     gc.freeze()
     _native.serve(types, run)
 
@@ -73,7 +74,7 @@ def run(
     Most checks are asked only if they have a reason: each call costs a tenth of what a small task does.
     """
     if not name:
-        return _unshipped.changed_module()
+        return _modules.mover or _unshipped.changed_module()
     # No JSON begins as a pickle does.
     is_pickle = arguments[:1] == b"\x80"
     process = _context.process
@@ -129,6 +130,8 @@ def run(
         # The worker can show JSON by itself.
         return text + describe(arguments, tables) if is_pickle else text
     finally:
+        if _modules.entered:
+            _modules.follow_imports()
         if _output.unfinished:
             _output.end_lines()
     return None
@@ -202,7 +205,7 @@ def from_json(text: bytes) -> tuple[list[object], dict[str, object]]:
 
 def _respelt(it: Any) -> Any:
     if type(it) is dict:
-        return {key: _respelt(value) for key, value in it.items()}
+        return {_respelt(key): _respelt(value) for key, value in it.items()}
     return (
         [*map(_respelt, it)] if type(it) is list else _paths.respell(it) if type(it) is str else it
     )

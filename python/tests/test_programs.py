@@ -428,6 +428,22 @@ def test_a_later_task_starts_in_the_folder_that_an_import_has_entered(bare):
     assert bare.run(allback.Program("own/prover.py").solve, 3).results == ["engine"] * 4
 
 
+def test_a_later_task_does_not_start_in_an_imports_folder_that_the_first_has_left(bare):
+    text = """
+        import allback, os
+        @allback.task
+        def solve(cx, left):
+            start = os.getcwd()
+            import engine
+            os.chdir(start)
+            if left: cx.spawn(solve, left - 1)
+            return os.path.basename(start)
+    """
+    enter = "import os; os.chdir(os.path.dirname(__file__))"
+    put({"own/prover.py": text, "own/engine/__init__.py": enter})
+    assert bare.run(allback.Program("own/prover.py").solve, 3).results == ["own"] * 4
+
+
 def test_a_plain_task_cannot_mend_a_job_whose_set_up_is_in_another_module(bare):
     settings = "import allback\n@allback.setup\ndef configure(depth): pass"
     put({"settings.py": settings, "work.py": "import settings\n" + task("1 / 0")})

@@ -63,15 +63,14 @@ def test_a_job_is_found_as_an_earlier_release_has_submitted_it(bare, release: in
     assert [output("main.py", it, env=join_env(bare)) for it in ("old", "new")] == ["p", "p"]
 
 
-def test_equal_arguments_have_the_same_bytes_whichever_texts_and_tuples_they_share() -> None:
+def test_equal_arguments_have_the_same_bytes_whichever_texts_they_share() -> None:
     def pickled(goal: object) -> bytes:
         return _pickling.dumps_in_order(goal, lambda _: None)[0]
 
     goal = [["and", "pq"], ["or", "pq"]]
     assert pickled(goal) == pickled(json.loads(json.dumps(goal)))
-    assert pickled([("pq", 0.5, 999)] * 2) == pickled(
-        [tuple(json.loads('["pq", 0.5, 999]')) for _ in "12"]
-    )
+    first, second = _pickling.loads(pickled([tuple(json.loads('["pq"]')) for _ in "12"]), ())
+    assert first == second and first is not second
     unlike = [(1,), (1.0,), (True,), (0.0,), (-0.0,), ("a",), (b"a",), ([],), ([],)]
     back = _pickling.loads(pickled(unlike), ())
     assert repr(back) == repr(unlike) and back[-1][0] is not back[-2][0]

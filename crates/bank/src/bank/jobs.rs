@@ -312,9 +312,11 @@ impl Job {
     /// and the second was resumed at this one's age, unless it remembers nothing from so long ago.
     pub(super) fn check_successor(&self, copy: &records::Job) -> Result<(), Refusal> {
         let (end_ms, starts_ms) = (self.copied_at_age_ms, &copy.resumed_at_ms);
-        let has_forked = copy.age_ms != end_ms
-            && starts_ms.first().is_some_and(|&first_ms| first_ms < end_ms)
-            && !starts_ms.contains(&end_ms);
+        // An earlier release may have had the copy in between only if this job has no list, which it would have passed on.
+        let may_have_forgotten = starts_ms.first().is_none_or(|&first_ms| first_ms > end_ms)
+            && (self.resumed_at_ms.is_empty() || starts_ms.len() >= MOST_RESUMPTIONS);
+        let has_forked =
+            copy.age_ms != end_ms && !starts_ms.contains(&end_ms) && !may_have_forgotten;
         match copy.first_task.call == self.origin() {
             false => Err(Refusal::NameTaken),
             true if copy.age_ms < end_ms || has_forked => Err(Refusal::OlderCopy),

@@ -693,6 +693,7 @@ fn a_copy_from_before_a_suspension_does_not_replace_it_but_one_from_after_it_doe
             let mut pages = copy(table);
             let Page::Job(record) = &mut pages[0] else { panic!("the job comes first") };
             record.age_ms = age_ms;
+            record.resumed_at_ms = [0, 500].into_iter().filter(|&it| it < age_ms).collect();
             pages
         };
         let old = cluster.resume(&of_age(0));
@@ -721,17 +722,29 @@ fn an_older_backup_does_not_replace_a_suspended_job_however_long_it_has_run_sinc
         (record.age_ms, record.resumed_at_ms) = (age_ms, resumed_at_ms);
         pages
     };
-    // The last has been through a release that kept no such list.
-    let cases = [(&[300][..], false), (&[0, 300, 700], false), (&[0, 500], true), (&[700], true)];
-    for (starts_ms, may_replace) in cases {
-        let mut elsewhere = Cluster::new(1);
-        let (table, (&last_ms, earlier_ms)) = (elsewhere.table(), starts_ms.split_last().unwrap());
-        let fork = elsewhere.resume(&of_age(table, last_ms, earlier_ms.into()));
-        let resumed_at_ms = elsewhere.banks[0].jobs.get(fork).unwrap().record(0).resumed_at_ms;
+    // The last column says whether the suspended job has a list, as it has once it was resumed under this release.
+    let cases = [
+        (&[300][..], false, true),
+        (&[0, 300, 700], false, true),
+        (&[0, 500], true, true),
+        (&[], false, true),
+        (&[700], false, true),
+        (&[700], true, false),
+    ];
+    for (starts_ms, may_replace, has_list) in cases {
+        let resumed_at_ms = starts_ms.split_last().map_or(Vec::new(), |(&last_ms, earlier_ms)| {
+            let mut elsewhere = Cluster::new(1);
+            let table = elsewhere.table();
+            let fork = elsewhere.resume(&of_age(table, last_ms, earlier_ms.into()));
+            elsewhere.banks[0].jobs.get(fork).unwrap().record(0).resumed_at_ms
+        });
 
         let mut cluster = Cluster::new(1);
         let table = cluster.table();
         let old = cluster.resume(&of_age(table, 0, vec![]));
+        if !has_list {
+            cluster.banks[0].jobs.set_resumptions(old, &[]);
+        }
         cluster.banks[0].jobs.note_copy(old, 500);
         cluster.banks[0].end_early(old, Verdict::Suspended { place: "there".into() });
         cluster.settle();
