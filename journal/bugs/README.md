@@ -681,3 +681,6 @@ Each says what happened, what found it, and what fixed it.
 - [A worker stood idle for saves that had no disks](worker-idled-for-saves-without-disks.md).
 - [A worker panicked in an async `main`](worker-panicked-in-an-async-main.md).
 - [`wait` with a worker's credential got no verdict](workers-credential-got-no-verdict.md).
+- [A put waited for a disk whose bank could not call the table's home](put-waited-for-a-bank-that-could-not-call.md).
+- [`suspend` waited for a bank that was lost after it had given its part](suspend-waited-for-a-lost-bank.md).
+- [A restarted worker returned to a bank that was cut off from the first](restarted-worker-returned-behind-a-cut.md).

@@ -19,6 +19,6 @@ The command now goes by disks, and looks in each round.
 
 **Cost.** A machine that loses its power in the 2.5 s before the command makes that fail.
 
-**What is left.** A worker that was cut off earlier, or during an election, has no open link either. If nothing else runs on its host the command refuses that host, but otherwise it passes for dead.
+**What is left.** A worker that was cut off earlier, or during an election, has no open link either. If nothing else runs on its host the command refuses that host, but otherwise it passes for dead. [A script](../../known/operator/drain_takes_a_cut_off_worker_for_dead.py) lost 11 of 200 pinned tables that way.
 
 **Test.** `drain_fails_for_a_worker_that_never_heard_its_notice_but_not_for_one_that_was_killed`.
