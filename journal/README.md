@@ -197,6 +197,7 @@ All the decisions follow by subject.
 - [What an import gives to a package](what-imports-give.md).
 - [One job's variables, in the next](variables-between-jobs.md).
 - [The wrong answers that had become rules](rules-that-nothing-checked.md).
+- [What the Python fixes left](bugs/what-the-python-fixes-left.md): ten open bugs, and a cure to try for each.
 
 ## Checking and measuring
 
