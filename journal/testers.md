@@ -41,3 +41,7 @@ The record of clients' calls broke no promise, in 910 jobs, 5.2 million tasks an
 | what they tried to break | minutes | new bugs that the fixes had caused | older bugs that they had left | the worst |
 |---|---|---|---|---|
 | [Served time](served-time.md), and what operators are told | 22 | 3 | 2 | [A drain forgot a worker that never heard](bugs/drained-worker-never-heard.md) if its neighbour had. |
+| Escrows, puts, [power losses](power-loss.md) and suspends | 25 | 3 | 1 | [A backup deleted a suspended job](bugs/old-backup-deleted-a-suspended-job.md). The three new bugs are hangs under cuts and outages. |
+| [Python and shipped programs](bugs/what-the-python-fixes-left.md) | 25 | 8 | 2 | Six new wrong answers, such as a `find` that passed over a folder which its job names. |
+
+**So these fixes too had caused 14 new bugs.** Five of them are mended and one in part, and so are two of the five older ones. No tester has met those repairs.

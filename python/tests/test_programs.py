@@ -15,6 +15,7 @@ from test_right_code import bare, client, output, put, task  # noqa: F401
 from test_same_when_shipped import join_env
 
 import allback
+from allback import _paths, _running
 
 PROVER = """
     import os, time, allback
@@ -442,6 +443,11 @@ def test_a_later_task_does_not_start_in_an_imports_folder_that_the_first_has_lef
     enter = "import os; os.chdir(os.path.dirname(__file__))"
     put({"own/prover.py": text, "own/engine/__init__.py": enter})
     assert bare.run(allback.Program("own/prover.py").solve, 3).results == ["own"] * 4
+
+
+def test_a_path_in_json_is_moved_alike_as_a_key_and_as_a_value(monkeypatch):
+    monkeypatch.setattr(_paths, "respell", lambda it: f"/copy{it}")
+    assert _running._respelt([{"/goal": 9}, "/goal"]) == [{"/copy/goal": 9}, "/copy/goal"]
 
 
 def test_a_plain_task_cannot_mend_a_job_whose_set_up_is_in_another_module(bare):
